@@ -80,6 +80,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has under 15% or 6 hours of disk space left. A node halts on a full disk."
+      - alert: FairbuzzArchiveBehind
+        expr: fairbuzz_archive_lag_seconds > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup lacks events of {{ $labels.instance }} that are over 30 s old. Check `fairbuzz backup --follow`."
       - alert: FairbuzzReplicasDiffer
         expr: fairbuzz_replication_replicas_mismatched > 0
         labels: {severity: critical}

@@ -22,9 +22,12 @@ function describePlacement(nodes) {
 
 /** @param {string} outputDirectory */
 export async function printRounds(outputDirectory) {
-  for (const { round, service_lag_ms: lag } of (await readJson(join(outputDirectory, 'report.json'))).rounds) {
+  for (const { round, ...latencies } of (await readJson(join(outputDirectory, 'report.json'))).rounds) {
     const statusPath = join(outputDirectory, `status-${round}.json`);
     const placement = existsSync(statusPath) ? `, ${describePlacement((await readJson(statusPath)).nodes)}` : '';
-    console.log(`Round ${round}: service lag p50 / p99 ${lag.p50} / ${lag.p99} ms${placement}`);
+    const percentiles = ['service_lag_ms', 'seal_to_rank_ms', 'window_end_to_rank_ms']
+      .filter((name) => latencies[name].count > 0)
+      .map((name) => `${name} ${latencies[name].p50} / ${latencies[name].p99}`);
+    console.log(`Round ${round}, p50 / p99: ${percentiles.join(', ')}${placement}`);
   }
 }

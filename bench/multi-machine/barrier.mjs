@@ -1,4 +1,4 @@
-// A reusable barrier for the machines of one run, over one TCP connection from each. It carries only numbers.
+// A reusable barrier for the machines of one run, over one TCP connection from each. It carries numbers and IDs.
 import { once } from 'node:events';
 import { connect, createServer } from 'node:net';
 import { createInterface } from 'node:readline';
@@ -8,12 +8,14 @@ const RETRY_DELAY_MS = 200;
 
 /**
  * Resolves when every machine has called it, with the highest `value`. Rejects if a machine has exited.
- * @typedef {(value?: number) => Promise<number>} WaitForMachines
+ * @typedef {<T extends number | string = number>(value?: T) => Promise<T>} WaitForMachines
  */
 
 /** @param {import('node:net').Socket} socket @returns {() => Promise<string | undefined>} Yields undefined at the end. */
 function createLineReader(socket) {
-  const reader = createInterface({ input: socket.on('error', () => reader.close()) });
+  const reader = createInterface({
+    input: socket.on('error', () => reader.close()),
+  });
   const lines = reader.on('error', () => reader.close())[Symbol.asyncIterator]();
   return async () => (await lines.next().catch(() => null))?.value;
 }
@@ -29,14 +31,16 @@ export async function serveBarrier(host, port, runId, machineCount) {
   });
   await once(server.listen({ host, port, backlog: 4096 }), 'complete');
   server.close();
-  for (let reply = 0; !Number.isNaN(reply);) {
-    for (const { socket } of machines) socket.write(`${reply}\n`);
-    const values = machines.map(async ({ readLine }) => {
-      const value = Number(await readLine());
-      if (Number.isNaN(value)) machines.forEach(({ socket }) => socket.end());
-      return value;
+  for (let reply = 0; ;) {
+    for (const { socket } of machines) socket.write(`${JSON.stringify(reply)}\n`);
+    const reads = machines.map(async ({ readLine }) => {
+      const line = await readLine();
+      if (line === undefined) machines.forEach(({ socket }) => socket.end());
+      return line;
     });
-    reply = Math.max(...(await Promise.all(values)));
+    const lines = await Promise.all(reads);
+    if (lines.includes(undefined)) return;
+    reply = lines.map((line) => JSON.parse(String(line))).reduce((first, second) => (second > first ? second : first));
   }
 }
 
@@ -50,11 +54,11 @@ export async function joinBarrier(host, port, runId) {
     const readLine = createLineReader(socket);
     socket.write(`${runId}\n`);
     if ((await readLine()) === undefined) continue;
-    return async (value = 0) => {
-      socket.write(`${value}\n`);
+    return async (value) => {
+      socket.write(`${JSON.stringify(value ?? 0)}\n`);
       const line = await readLine();
       if (line === undefined) throw new Error('another machine of this run has failed');
-      return Number(line);
+      return JSON.parse(line);
     };
   }
 }

@@ -12,13 +12,15 @@ const USAGE = `usage:
     --tls                    Fairbuzz terminates client TLS
     --processes N            server processes on each machine (default: 1 for Fairbuzz, otherwise 2)
     --workers N              load workers on each generator machine (default 1)
+    --zones N                puts the servers in N zones, in turn (default: one zone)
     --rounds N               replaces the workload's number of rounds
-    --kill ROUND:OFFSET_MS   kills the nodes of the last server, and restarts them 10 s later
+    --kill ROUND:OFFSET_MS   kills the nodes of the last server, or with --zones of its zone, and restarts them 10 s later
     --restart-after ROUND    restarts the servers one at a time, each once the status has no risk
     --throttle-after ROUND   takes half of the last server's CPU time (needs root)
     --set KEY=VALUE          a node setting; repeatable
     --worker-option OPTION   passed to each load worker; repeatable
     --launcher PATH          the nodes' bin/fairbuzz, of another checkout or release
+    --collect                uploads every machine's output to the first generator, on port P - 2
     --base-port P            first server port (default 7400); the first generator listens on P - 1
   bench/machines run DIR --host HOST --output DIR [--data-dir DIR]
   bench/machines merge DIR --output DIR`;
@@ -33,8 +35,10 @@ async function runCommand() {
       generators: { type: 'string' },
       system: { type: 'string', default: 'fairbuzz' },
       tls: { type: 'boolean', default: false },
+      collect: { type: 'boolean', default: false },
       processes: { type: 'string' },
       workers: { type: 'string', default: '1' },
+      zones: { type: 'string' },
       rounds: { type: 'string' },
       kill: { type: 'string' },
       'restart-after': { type: 'string' },
@@ -59,9 +63,11 @@ async function runCommand() {
       servers: values.servers.split(','),
       generators: values.generators.split(','),
       tls: values.tls,
+      collects: values.collect,
       processCount: parsePositiveInteger('processes', values.processes ?? (values.system === 'fairbuzz' ? '1' : '2')),
       workerCount: parsePositiveInteger('workers', values.workers),
       workerOptions: values['worker-option'],
+      zoneCount: values.zones ? parsePositiveInteger('zones', values.zones) : null,
       roundCount: values.rounds ? parsePositiveInteger('rounds', values.rounds) : null,
       kill: values.kill ? { round, offsetMs } : null,
       restartRound: findRound('restart-after'),

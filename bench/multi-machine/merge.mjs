@@ -4,6 +4,8 @@ import { readdir, readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { computeMedian } from '../table.mjs';
 import { printRounds } from './balance.mjs';
+import { printPackets } from './packets.mjs';
+import { printPhases } from './phases.mjs';
 import { GENERATOR_LAUNCHER, listLoadOptions, readJson } from './plan.mjs';
 
 const MIN_REPORTED_RUN_MS = 3;
@@ -72,8 +74,10 @@ export async function mergeResults(plan, outputDirectory) {
   const generators = await readMedianUsage(outputDirectory, plan.generators);
   const stages = await readStageDelays(outputDirectory);
   await printRounds(outputDirectory);
+  await printPhases(plan, outputDirectory);
   printUsage('servers', servers);
   printUsage('generators', generators);
+  await printPackets(plan, outputDirectory);
   for (const [stage, bounds] of Object.entries(stages))
     console.log(`Stage ${stage}, p50 / p90 / p99 in ms at most: ${bounds}`);
   await writeFile(join(outputDirectory, 'machines.json'), JSON.stringify({ servers, generators, stages }));

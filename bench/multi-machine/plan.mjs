@@ -17,16 +17,18 @@ const SEED_COUNT = 3;
  * @property {string[]} servers
  * @property {string[]} generators
  * @property {boolean} tls
+ * @property {boolean} collects Whether the first generator receives the output of all machines.
  * @property {number} processCount On each server.
  * @property {number} workerCount On each generator.
  * @property {string[]} workerOptions
+ * @property {number | null} zoneCount
  * @property {number | null} roundCount
  * @property {{round: number, offsetMs: number} | null} kill
  * @property {number | null} restartRound A rolling restart follows this round.
  * @property {number | null} throttleRound The last server has half its CPU time after this round.
  * @property {string} launcher Of the nodes.
  * @property {number} basePort The barrier uses the port before it.
- * @typedef {Options & {runId: string, directory: string, workload: {rounds: number, round_interval_ms: number}}} Plan
+ * @typedef {Options & {runId: string, directory: string, workload: {rounds: number, round_interval_ms: number, show?: object}}} Plan
  * @typedef {{nodeId: string, host: string, port: number}} ServerProcess
  */
 
@@ -42,6 +44,19 @@ export function listProcesses({ system, servers, processCount, basePort }) {
     const port = basePort + 2 * index;
     return { nodeId: `n${system === 'fairbuzz' ? index + 1 : port}`, host: servers[index % servers.length], port };
   });
+}
+
+/** @param {Options} options @param {string} host @returns {string | null} Null without `zoneCount`. */
+export function findZone({ servers, zoneCount }, host) {
+  return zoneCount === null ? null : `z${(servers.indexOf(host) % zoneCount) + 1}`;
+}
+
+/** @param {Options} options @returns {string[]} The servers that `kill` affects. */
+export function listKilledServers(options) {
+  const lastZone = findZone(options, options.servers[options.servers.length - 1]);
+  return lastZone === null
+    ? options.servers.slice(-1)
+    : options.servers.filter((host) => findZone(options, host) === lastZone);
 }
 
 /** @param {Plan} plan @param {number} startMs @param {number} round Counted from 1; it may have a fraction. */

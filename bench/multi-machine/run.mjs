@@ -4,9 +4,12 @@ import { mkdir, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { joinBarrier, serveBarrier } from './barrier.mjs';
+import { startCollector, uploadResults } from './collector.mjs';
+import { readPacketCounts, subtractCounts } from './packets.mjs';
 import { waitForRound } from './plan.mjs';
 import { startServers } from './servers.mjs';
 import { sampleThreads, subtractSamples } from './thread-usage.mjs';
+import { recordTimelines } from './timeline.mjs';
 import { startWorkers } from './workers.mjs';
 
 /** CPU time is measured for this long before each round (idle) and from its start (burst). */
@@ -24,6 +27,8 @@ const JOIN_SETTLING_MS = 4000;
  * @typedef {object} Role What a server or a generator does in each phase.
  * @property {() => number[]} listProcessIds
  * @property {() => Promise<void>} [waitForLeaders]
+ * @property {() => Promise<string>} [createRooms] Returns the IDs that all workers share, on one machine.
+ * @property {(roomIds: string) => Promise<void>} [warmUp]
  * @property {() => Promise<number>} [joinPlayers] Returns the least time until round 1, in ms.
  * @property {(prefix: string) => Promise<void>} [saveMetrics]
  * @property {(startMs: number) => Promise<void>} playRounds
@@ -37,11 +42,20 @@ async function measureUsage({ workload }, startMs, role) {
   const rounds = [];
   for (let index = 0; index < workload.rounds; index++) {
     const samples = [];
+    const packetCounts = [];
     for (const offsetMs of [-USAGE_WINDOW_MS, 0, USAGE_WINDOW_MS]) {
       await sleep(Math.max(0, startMs + index * workload.round_interval_ms + offsetMs - SAMPLE_LEAD_MS - Date.now()));
       samples.push(sampleThreads(role.listProcessIds()));
+      packetCounts.push(readPacketCounts());
     }
-    rounds.push({ idle: subtractSamples(samples[0], samples[1]), burst: subtractSamples(samples[1], samples[2]) });
+    rounds.push({
+      idle: subtractSamples(samples[0], samples[1]),
+      burst: subtractSamples(samples[1], samples[2]),
+      packets: {
+        idle: subtractCounts(packetCounts[0], packetCounts[1]),
+        burst: subtractCounts(packetCounts[1], packetCounts[2]),
+      },
+    });
   }
   return rounds;
 }
@@ -68,6 +82,9 @@ export async function runHost(plan, run) {
   await endPhase('started');
   await role.waitForLeaders?.();
   await endPhase('leaders elected');
+  const roomIds = await waitForMachines((await role.createRooms?.()) ?? '');
+  await role.warmUp?.(roomIds);
+  await endPhase('warmed up');
   const leadMs = await endPhase('joined', await role.joinPlayers?.());
   const startMs = await waitForMachines(Date.now() + JOIN_SETTLING_MS + leadMs);
   console.log(`Round 1 starts at ${((startMs - firstMs) / 1000).toFixed(1)} s`);
@@ -80,15 +97,24 @@ export async function runHost(plan, run) {
       await endPhase(`restarted ${server}`);
     }
   }
-  const [usage] = await Promise.all([
+  const [usage, timelines] = await Promise.all([
     measureUsage(plan, startMs, role),
+    recordTimelines(plan, startMs, role.listProcessIds),
     role.playRounds(startMs),
     restartServersInTurn(),
   ]);
   await writeFile(join(run.outputDirectory, `usage-${run.host}.json`), JSON.stringify(usage));
+  await writeFile(join(run.outputDirectory, `timeline-${run.host}.json`), JSON.stringify(timelines));
   await endPhase('played');
   await role.saveMetrics?.('metrics');
   const hasCheckPassed = (await role.checkHistory?.()) ?? true;
   await endPhase('checked');
+  if (plan.collects) {
+    const collector = /** @type {const} */ ([address, plan.basePort - 2, plan.runId, run.outputDirectory]);
+    if (run.host === hosts[0]) await startCollector(...collector);
+    await waitForMachines();
+    if (run.host !== hosts[0]) await uploadResults(...collector);
+    await endPhase(`collected on ${hosts[0]}`);
+  }
   return ((await role.stopServers?.()) ?? hasCheckPassed) ? 0 : 1;
 }

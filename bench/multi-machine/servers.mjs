@@ -7,7 +7,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { promisify } from 'node:util';
 import { buildBaselineCommand } from '../baselines.mjs';
 import { startCpuThrottle } from './cpu-throttle.mjs';
-import { listProcesses, readJson, waitForRound } from './plan.mjs';
+import { findZone, listKilledServers, listProcesses, readJson, waitForRound } from './plan.mjs';
 import { startProcess } from './processes.mjs';
 
 /** A killed server returns, because the history check reads every replica. */
@@ -40,6 +40,8 @@ async function buildCommands(plan, host, dataDirectory) {
   const processes = listProcesses(plan).filter((server) => server.host === host);
   if (plan.system === 'fairbuzz') {
     const command = [plan.launcher, 'node', `--config=${plan.directory}/config/fairbuzz.properties`, `--host=${host}`];
+    const zone = findZone(plan, host);
+    if (zone !== null) command.push(`--set=node.zone=${zone}`);
     return new Map(
       processes.map(({ nodeId, port }) => [
         nodeId,
@@ -96,11 +98,28 @@ export async function startServers(plan, { host, outputDirectory, dataDirectory 
 
   /** @param {number} startMs */
   async function saveStatuses(startMs) {
+    if (plan.system !== 'fairbuzz' || host !== plan.servers[0]) return;
     for (let round = 1; round <= plan.workload.rounds; round++) {
       await waitForRound(plan, startMs - STATUS_LEAD_MS, round);
       const status = await readPath(plan, firstNodeId, '/v1/cluster');
       if (status !== null) await writeFile(join(outputDirectory, `status-${round}.json`), status);
     }
+  }
+
+  /** @param {number} startMs */
+  async function throttleCpus(startMs) {
+    if (!plan.throttleRound || host !== plan.servers.at(-1)) return;
+    await waitForRound(plan, startMs, plan.throttleRound + 0.5);
+    throttlers = startCpuThrottle(join(outputDirectory, 'throttle.log'));
+  }
+
+  /** @param {number} startMs */
+  async function killAndRestart(startMs) {
+    if (!plan.kill || !listKilledServers(plan).includes(host)) return;
+    await waitForRound(plan, startMs + plan.kill.offsetMs, plan.kill.round);
+    killProcesses();
+    await sleep(RESTART_DELAY_MS);
+    await replaceProcesses();
   }
 
   await waitUntilReady();
@@ -117,17 +136,7 @@ export async function startServers(plan, { host, outputDirectory, dataDirectory 
       if (metrics !== null) await writeFile(join(outputDirectory, `${prefix}-${firstNodeId}.txt`), metrics);
     },
     async playRounds(startMs) {
-      if (plan.system === 'fairbuzz' && host === plan.servers[0]) await saveStatuses(startMs);
-      if (host !== plan.servers.at(-1)) return;
-      if (plan.throttleRound) {
-        await waitForRound(plan, startMs, plan.throttleRound + 0.5);
-        throttlers = startCpuThrottle(join(outputDirectory, 'throttle.log'));
-      }
-      if (!plan.kill) return;
-      await waitForRound(plan, startMs + plan.kill.offsetMs, plan.kill.round);
-      killProcesses();
-      await sleep(RESTART_DELAY_MS);
-      await replaceProcesses();
+      await Promise.all([saveStatuses(startMs), throttleCpus(startMs), killAndRestart(startMs)]);
     },
     async restartServers() {
       servers.forEach(({ child }) => child.kill('SIGTERM'));

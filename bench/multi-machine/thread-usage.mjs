@@ -6,13 +6,13 @@ import { readdirSync, readFileSync } from 'node:fs';
  * @typedef {Map<string, Usage & {name: string}>} Sample By thread.
  */
 
-const MS_PER_CLOCK_TICK = 10;
+export const MS_PER_CLOCK_TICK = 10;
 
 /** Starts the names of the entries for the whole machine, which are no part of `total`. */
 const MACHINE_PREFIX = 'machine ';
 
 /** Ignores that the process or thread has exited. @param {() => void} readProcFiles */
-function runIfAlive(readProcFiles) {
+export function runIfAlive(readProcFiles) {
   try {
     readProcFiles();
   } catch (error) {
@@ -20,15 +20,21 @@ function runIfAlive(readProcFiles) {
   }
 }
 
+/** @returns {Record<'busy' | 'idle' | 'disk' | 'stolen', number>} In ms since the boot, summed over all CPUs. */
+export function readMachineTimes() {
+  const [, user, nice, system, idle, disk, irq, softIrq, stolen] = readFileSync('/proc/stat', 'utf8')
+    .split(/ +/, 9)
+    .map((tickCount) => Number(tickCount) * MS_PER_CLOCK_TICK);
+  return { busy: user + nice + system + irq + softIrq, idle, disk, stolen };
+}
+
 /** @returns {Sample} The CPU time of all processes, and the time that the hypervisor took. */
 function sampleMachine() {
-  const [, user, nice, system, , , irq, softIrq, stolen] = readFileSync('/proc/stat', 'utf8')
-    .split(/ +/, 9)
-    .map(Number);
+  const { busy, stolen } = readMachineTimes();
   return new Map(
-    Object.entries({ busy: user + nice + system + irq + softIrq, stolen }).map(([name, tickCount]) => [
+    Object.entries({ busy, stolen }).map(([name, runMs]) => [
       name,
-      { name: MACHINE_PREFIX + name, runMs: tickCount * MS_PER_CLOCK_TICK, waitMs: 0, switchCount: 0 },
+      { name: MACHINE_PREFIX + name, runMs, waitMs: 0, switchCount: 0 },
     ]),
   );
 }

@@ -1,7 +1,9 @@
 // The load workers of one generator machine.
+import { execFile } from 'node:child_process';
 import { appendFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
+import { promisify } from 'node:util';
 import { GENERATOR_LAUNCHER, listLoadOptions } from './plan.mjs';
 import { startProcess } from './processes.mjs';
 
@@ -23,22 +25,31 @@ function startWorker(command, logPath) {
 
 /** @param {import('./plan.mjs').Plan} plan @param {import('./run.mjs').Run} run @returns {Promise<import('./run.mjs').Role>} */
 export async function startWorkers(plan, { host, outputDirectory }) {
-  const command = [GENERATOR_LAUNCHER, 'load', 'worker', '--interactive', ...listLoadOptions(plan, outputDirectory)];
-  if (plan.tls) command.push(`--trusted-certificates=${plan.directory}/certificate.pem`);
-  const workers = Array.from({ length: plan.workerCount }, (_, offset) => {
-    const index = plan.generators.indexOf(host) * plan.workerCount + offset;
-    return startWorker(
-      [...command, ...plan.workerOptions, `--index=${index}`],
-      join(outputDirectory, `worker-${index}.log`),
-    );
-  });
+  const options = listLoadOptions(plan, outputDirectory);
+  if (plan.tls) options.push(`--trusted-certificates=${plan.directory}/certificate.pem`);
+  /** @type {ReturnType<typeof startWorker>[]} */
+  const workers = [];
+  /** @type {number[]} */
+  let processIds = [];
   /** @type {(line: string) => void} */
   const sendLine = (line) => workers.forEach(({ stdin }) => stdin.write(`${line}\n`));
   /** @type {(phase: string) => Promise<number[]>} */
   const waitForPhase = (phase) => Promise.all(workers.map((worker) => worker.waitForPhase(phase)));
-  const processIds = await waitForPhase('warmed_up');
   return {
     listProcessIds: () => processIds,
+    async createRooms() {
+      if (host !== plan.generators[0]) return '';
+      return (await promisify(execFile)(GENERATOR_LAUNCHER, ['load', 'create-rooms', ...options])).stdout.trim();
+    },
+    async warmUp(roomIds) {
+      const command = [GENERATOR_LAUNCHER, 'load', 'worker', '--interactive', `--room-ids=${roomIds}`, ...options];
+      for (let offset = 0; offset < plan.workerCount; offset++) {
+        const index = plan.generators.indexOf(host) * plan.workerCount + offset;
+        const logPath = join(outputDirectory, `worker-${index}.log`);
+        workers.push(startWorker([...command, ...plan.workerOptions, `--index=${index}`], logPath));
+      }
+      processIds = await waitForPhase('warmed_up');
+    },
     async joinPlayers() {
       sendLine('');
       return Math.max(...(await waitForPhase('joined')));

@@ -1,8 +1,8 @@
-import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicatedStateMachine;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.replication.replica.RaftReplicationService;
 import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -26,7 +26,7 @@ import org.HdrHistogram.Recorder;
 /**
  * One of three nodes that replicate six groups, of which each node leads two. Twice a second, for 300 ms, a leader
  * appends 4 KB to each of its groups every 3 ms, while busy threads stand in for the client event loops. Started by
- * {@code run}; see journal/raft-latency.md.
+ * {@code run}; see journal/decisions/raft-latency.md.
  */
 public final class ReplicationBenchmark implements ReplicatedStateMachine {
     private static final long PERIOD_NANOS = 500_000_000;

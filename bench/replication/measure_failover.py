@@ -2,7 +2,7 @@
 """Usage: measure_failover.py CLUSTER_DIRECTORY [TRIAL_COUNT]
 
 Pauses and kills the nodes of a running `fairbuzz cluster start`, and reads from their logs how long each group took to
-get a leader that has committed an entry. See journal/raft-failover.md.
+get a leader that has committed an entry. See journal/decisions/raft-failover.md.
 """
 
 import json

@@ -3,7 +3,7 @@
 
 Kills one of four nodes that hold 25 million answers, plays bursts on the others, and compares the rounds during the
 rebuild of its replicas with those before and after. LAUNCHER is a bin/fairbuzz. The first run fills DIRECTORY/template,
-and needs JDK 25 as `java` and the output of `./mvnw package -DskipTests`. See journal/rebuild.md.
+and needs JDK 25 as `java` and the output of `./mvnw package -DskipTests`. See journal/decisions/rebuild.md.
 """
 
 import contextlib

@@ -3,7 +3,7 @@
 
 Starts all nodes of a stopped `fairbuzz cluster start` directory, each on two of this process's CPUs, and kills them
 once every client port is open. Each LAUNCHER is a command that runs a bin/fairbuzz; they alternate.
-See journal/start-up.md.
+See journal/decisions/start-up.md.
 """
 
 import os

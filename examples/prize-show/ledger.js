@@ -3,7 +3,8 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
 
 /**
  * @typedef {object} Payout
- * @property {string} room_id
+ * @property {string} room_id For a national show's jackpot, the show's ID, as in the feed.
+ * @property {string} [show_id]
  * @property {number} question
  * @property {string} player_id
  * @property {number} amount_cents
@@ -17,9 +18,10 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
  * @typedef {object} Transaction
  * @property {string} [showId] Set with `cursor` or `roomIds`.
  * @property {(string | null)[]} [roomIds] The show's rooms by index; null for one that was deleted unknown to this ledger.
+ *   A national show's own ID precedes them.
  * @property {string} [partition] Set with `cursor`, in the transaction of a feed page.
  * @property {string} [cursor]
- * @property {string[]} paidRoomIds Rooms whose wins are all in `payouts` or `heldPayouts`.
+ * @property {string[]} paidRoomIds Rooms or national shows whose wins are all in `payouts` or `heldPayouts`.
  * @property {Payout[]} payouts
  * @property {HeldPayout[]} [heldPayouts] Not paid unless a later transaction has them in `payouts`.
  * @property {string} [decidedReviewId] Ends a hold.

@@ -1,7 +1,7 @@
 import { createHash } from 'node:crypto';
 import { existsSync, mkdirSync, readFileSync, renameSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
-/** @import { HostClient, Outcome } from '@fairbuzz/host-client' */
+/** @import { HostClient, Outcome, ShowOutcome } from '@fairbuzz/host-client' */
 
 /**
  * A win or a qualification that a person must check. `review_id` hashes the other fields, so a new concern needs a new decision.
@@ -66,10 +66,10 @@ function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds) {
 
 /**
  * A concern is no proof: a failover flags honest players too.
- * @param {Outcome} outcome
+ * @param {Outcome | ShowOutcome} outcome
  * @param {boolean} isWinnerBanned
  */
-function listConcerns(outcome, isWinnerBanned) {
+export function listConcerns(outcome, isWinnerBanned) {
   return [
     ...outcome.winner_flags,
     ...(outcome.winner_verified ? [] : ['unverified']),

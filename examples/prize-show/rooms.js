@@ -242,6 +242,6 @@ async function applyDecisions(host, roomId, reviewQueue, reviews) {
 }
 
 /** @param {() => boolean | Promise<boolean>} predicate */
-async function waitUntil(predicate) {
+export async function waitUntil(predicate) {
   while (!(await predicate())) await sleep(POLL_INTERVAL_MS);
 }

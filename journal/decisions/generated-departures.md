@@ -35,8 +35,8 @@ recent event in each room, and that is often a player who vanished at the prompt
 
 That figure did not last: three runs of commit 8066d810 had a p99 of 10.7 to 11.0 s. The cause is commit 6bbd891b, which made the
 alarm more sensitive: one run gave 2,474 ms before it, and one 10,699 ms with it. The slow rooms cluster by primary and round,
-and await players who have a standby, which points to false alarms. They did not appear with 10,000 players.
+and await players who have a standby, which pointed to [false alarms](alarm-census.md). They did not appear with 10,000 players.
 
 The generator also had a fault of its own. To start round 1 sooner, it kept the cap on link delay until a player's standby had
 joined. Nodes took that round trip of 220 ms for the usual one, and flagged 63 to 66 of 180 honest winners in
-`slow_link_failover`, against 8 to 17. We first blamed the hedge. `experiments/initial-link-delay/` has the fix.
+`slow_link_failover`, against 8 to 17. We first blamed the hedge. The cap now ends with the first welcome.

@@ -47,7 +47,7 @@ what the generator tests.
 
 `SO_TIMESTAMPNS` dates only the last segment of a read. An earlier frame of the same read gets that time too, which is never
 too early. The history stores the possible error, which is 0 for the last frame, and otherwise reaches back to the previous
-poll. That replaced the datagram probe of [the first bound](../load-generator.md#bounding-the-read-lag). With TLS, frames
+poll. That replaced the datagram probe of [the first bound](load-generator.md#bounding-the-read-lag). With TLS, frames
 go through Netty's pipeline and always get that error bound.
 
 The socket code repeats some of the server's on purpose: a shared mistake in converting timestamps would cancel out.

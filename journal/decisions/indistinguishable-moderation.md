@@ -11,7 +11,7 @@ Release 0.4.0 listed these as known issues. In each, two histories give the deci
 | One certificate of an open room cannot show that no judgement followed | A judgement followed the signature, or none did. An offline verifier holds the same bytes | `verify` prints `final=false`. A certificate from after the close is final |
 
 `KnownLimitsTest`, `KnownTimingIssuesTest`, `KnownModerationIssuesTest` and `VerifyCommandTest` reproduce them. The earlier notes are
-[on the bot](../disqualified-bot-leaves-no-winner.md), [the erased late winner](../erased-late-winner.md), [the spectator](../replay-after-removal.md)
-and [certificates](../superseded-certificate.md).
+[on the bot](../bugs/disqualified-bot-leaves-no-winner.md), [the erased late winner](../bugs/erased-late-winner.md), [the spectator](../bugs/replay-after-removal.md)
+and [certificates](../bugs/superseded-certificate.md).
 
 A leave without a working connection stays a known issue. It costs a wait and a seat, never a result, and a new message could fix it.

@@ -3,21 +3,28 @@
 Release 0.4.0 listed three cases as known issues. The first two are fixed wherever the information exists. In what remains, a second history
 gives the node the same observations and needs the opposite result.
 
-**Emptied founders that no member reaches.** The control members now [send heartbeats](../second-founding.md) to each removed founder's last address.
+**Emptied founders that no member reaches.** The control members now [send heartbeats](../bugs/second-founding.md) to each removed founder's last address.
 Suppose that all founders start with empty disks, their seeds name only each other, and no member's message arrives before they found: they have other
 addresses, a firewall or partition is in the way, or every control member is down. Their disks, settings and messages then equal those of the first start
 of this cluster, in which they must found. A longer wait only moves the bound. Only an input that differs between the two starts separates
 them: a seed outside the founders, which is supported, or a one-time format command, which would add a step to every installation.
 A single founder at first did not wait, for a faster start. That was [a cost choice](review-of-replaced-tests-and-limits.md), so it now waits too.
 
-**A foreign file from before 0.4.0.** A replica now [lists its untagged log segments](../foreign-log-file.md) at its first start, and refuses any other later.
+**A foreign file from before 0.4.0.** A replica now [lists its untagged log segments](../bugs/foreign-log-file.md) at its first start, and refuses any other later.
 A file that was exchanged before that start has no owner tag. Clusters with equal node IDs write such files with equal names, terms and
 member lists, and their other records are arbitrary user data. So the same bytes could be the node's own. Refusing untagged files would refuse the data of 0.1.0 to 0.3.0.
-A later exchange of a listed segment or an untagged snapshot stays a known issue. A checksum would detect it, but must follow Raft's truncations and
-each snapshot that a leader sends, so it was not built.
+A later exchange of a listed segment or an untagged snapshot [is detected](../bugs/last-recovery-issues.md).
 
-**Players and flags that an earlier upgrade dropped.** Releases 0.2.0 and 0.3.0 [dropped a flag](../flag-of-first-release.md) of refused answers, and
-[players](../roster-merge.md) whom no snapshot listed. A store without the value equals one that never had it, and the log that held it is compacted. If another replica still has the flag, a repair is possible, so that difference stays a known issue.
+**Players and flags that an earlier upgrade dropped.** Releases 0.2.0 and 0.3.0 [dropped a flag](../bugs/flag-of-first-release.md) of refused answers, and
+[players](../bugs/roster-merge.md) whom no snapshot listed. A store without the value equals one that never had it, and the log that held it is compacted. If another replica still has the flag, a repair is possible, so that difference stays a known issue.
 No ranking or ruling depends on either.
 
-**Not a limit of this kind.** A diverged store can take days to detect, because the [comparison](../replica-digest.md) reads 64 KiB at a time. A faster scan could find it, so it stays a known issue.
+**Not a limit of this kind.** A diverged store can take days to detect, because the [comparison](replica-digest.md) reads 64 KiB at a time. A faster scan could find it, so it stays a known issue.
+
+## The founders' wait did not help
+
+`DrainedFoundersIT` failed once with a single founder: the emptied founder formed a second cluster, and answered 404 for an existing room. We first blamed a load average of 70, but it
+then failed 3 of 10 runs at a load of under 10.
+
+A member's heartbeat only suggested a contact for the founder's next search for a control leader. A single founder elects itself at once, and then never searches. So a heartbeat
+helped only if it arrived before that election, and the wait of 2 s changed nothing. A node without a map now asks the sender at once. The test then passed 14 of 14 runs.

@@ -19,4 +19,7 @@ One related entry stays a known issue, because the information exists and is mer
 opening, if the primary commits nothing after it. [The review](review-of-replaced-tests-and-limits.md) returned two more to the known issues:
 a queued prompt after a failover, and the refusal of a time from Firefox's `resistFingerprinting`.
 
-`KnownLimitsTest`, `KnownFlagIssuesTest`, `media.test.js` and `reloads.test.js` reproduce these cases.
+That refusal is fixed. Two rounded timestamps can be 33.3 ms too far apart, so the refusal's tolerance rose from 20 to 34 ms. An overstated time gains no
+rank. The deadline keeps 20 ms, so no wait changes. `CoarseClockTest` checks both sides of the bound.
+
+`KnownLimitsTest`, `PromptDelayEvidenceTest`, `media.test.js` and `reloads.test.js` reproduce these cases.

@@ -32,4 +32,4 @@ players for each core, their p99 service lags were 123 and 95 ms against 180.
 and Fairbuzz 3.1 to 4.0 times that, at 4,000 players for each core without standbys.
 
 The Socket.IO server stays: it claims no bound, but shows what quiz products commonly run. Commit d96831f5 has the retired
-baselines, as `bench/c` and `bench/floor`, and [baselines.md](../baselines.md) their design.
+baselines, as `bench/c` and `bench/floor`, and [baselines.md](baselines.md) their design.

@@ -3,7 +3,7 @@
 ## Problem
 
 With one zone down, a reboot or a new container on an intact disk stopped 3 of 9 shards. The only proof of a current disk was a
-[watermark in shared memory](../restart-with-one-replica-down.md), and the only way out was `recover`, which ends the open games.
+[watermark in shared memory](../bugs/restart-with-one-replica-down.md), and the only way out was `recover`, which ends the open games.
 An old or empty disk must still never vote.
 
 ## A planned stop

@@ -1,7 +1,7 @@
 # A history is identified by random numbers, not by the wall clock
 
 **Problem.** Two restores of one backup, or two recoveries from one state, cannot know of each other. If they issue the same shard ID, a
-lost room gets 404 and a saved feed cursor [skips payouts](../second-restore.md). Release 0.4.0 separated them by the wall clock, in four
+lost room gets 404 and a saved feed cursor [skips payouts](../bugs/second-restore.md). Release 0.4.0 separated them by the wall clock, in four
 places: shard IDs and feed positions, each for a restore and for `recover`. A machine that boots from one image with one clock value repeats
 them for certain. Clocks also needed three special cases: before 2025, after 2056, and behind the backup.
 

@@ -1,7 +1,7 @@
 # `recover` must not guess
 
-Supersedes the open points of [uncommitted entries](../recover-commits-uncommitted-entries.md), [disks of earlier releases](../recover-of-earlier-release.md) and
-[old copies of a sole member](../old-copy-of-sole-member.md).
+Supersedes the open points of [uncommitted entries](../bugs/recover-commits-uncommitted-entries.md), [disks of earlier releases](../bugs/recover-of-earlier-release.md) and
+[old copies of a sole member](../bugs/old-copy-of-sole-member.md).
 
 ## Problem
 
@@ -35,7 +35,7 @@ and none knew to be committed. A lone survivor's disk from before 0.4.0 proves o
 *Rejected.* Storing the peers' incarnations in shared memory would prove a joint process restart to `recover`. It does nothing after a power loss, and a
 `confirm-disk` on another machine defeats it.
 
-**The best log was assumed to hold what any survivor knows to be committed.** [By reasoning](../recover-commits-uncommitted-entries.md) it can hold a rival entry instead;
+**The best log was assumed to hold what any survivor knows to be committed.** [By reasoning](../bugs/recover-commits-uncommitted-entries.md) it can hold a rival entry instead;
 no seed has shown that. A first check compared only the last terms, and wrongly refused 11 of 15,000 seeds. Reports now state where the terms of their uncommitted
 entries start, and `recover` refuses only a real contradiction.
 
@@ -108,5 +108,6 @@ Steps 1 and 2 are also what a continuous backup needs to restore one shard into 
 
 ## Limits
 
-- Two recoveries from copies of one log draw the same epoch once in 65,536 times. One seed did, and the simulated operator now skips such a plan.
+- Two recoveries from copies of one log drew the same epoch once in 65,536 times. One seed did, and the simulated operator now skips such a plan.
+  The probability has [since fallen](../bugs/last-recovery-issues.md#two-recoveries-with-one-epoch).
 - Two copies of a lone survivor that run at once, or lost nodes that run and reach only each other, publish separate results. No message connects them.

@@ -38,6 +38,14 @@ These changes were not declared, and all have a cause:
 
 No other fault test's limit, timing, workload or seed changed.
 
+The two checks that had become unit tests run on real processes again, in `StoppedUpgradeIT`: removals during the roster migration with
+16 ms between the nodes, and a retention period that ends after a restore by 0.2.0.
+The first is not proven as strict: it passed its one run with the merge's check of removals deleted. Presumably the merge ended before the first join.
+Removing players whom 0.2.0 has seated, with a roster of many pages, would overlap it for longer.
+
+A later commit made that test wait for each seat's release before it stops 0.1.0. Another model found it as strict: no assertion changed, and
+the replaced case slept there for the same reason. A released seat is the harder input, because a seat that survives is listed without the roster merge.
+
 ## Limits
 
 A wrong answer or a loss may be a limit only if two histories give the service the same observations and need opposite results.

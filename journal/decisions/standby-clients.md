@@ -39,3 +39,11 @@ A shared scenario found one mistake before any process ran: after a handoff in w
 the next standby was dialed at once, since no new welcome had restarted the delay.
 The first version also dialed an unannounced balancer *before* the announced URLs. A browser test with a silent proxy and reachable
 nodes showed that this delays the reconnect by 1 s, so the balancer is now dialed beside the first of them.
+
+## Dials while the service is only slow
+
+A client that had noticed an overdue frame dialed every endpoint, even if the frame arrived a moment later. On one generator of a busy machine, 118 of 151 dials after
+an overdue frame were made beside a connection that had resumed. Clients now suspend their dials while one has.
+
+That does not end the dial storms of a saturated cluster. With 18,000 players on about a quarter of a core over loopback, overdue frames and replies caused fewer than 100 dials,
+because backpressure delayed the prompts instead. On separate machines, the backlog may sit below the sockets, where a node cannot see it. That is not reproduced yet.

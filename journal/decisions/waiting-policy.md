@@ -91,10 +91,7 @@ corrected; [docs/performance.md](../../docs/performance.md) has the latest ones.
 With TLS, `cuvette_62k` had a mean of 351 and a p99 of 1,874; with `client.offer_standby: false`, 421 and 2,548 (one run each).
 In virtual time, `fairness policies` on `mobile_handoffs` went from a mean of 831 to 267, where the oracle has 167.
 
-**The miss on `real_departures_62k`** comes from commit 6bbd891b, which compares silences with the connections just probed: the p99 was 2,474 before it and 10,699 with it, one run each.
-Slow rooms cluster by node and round, and closed pages wait 11 s too, so these are false alarms. The commit stays, because without it a stall of up to 5% of the players names a wrong winner.
-At 10,000 players that alarm never fired, so a fix must be measured at full size. An untested guess: a ping that is awaited anew after a frame counts as a sample, and just after a prompt,
-when periodic pings are postponed, nearly all such samples are players in a handoff. Counting only periodic pings, comparison pings and prompts would remove that bias.
+**The miss on `real_departures_62k`** came from false alarms. [alarm-census.md](alarm-census.md) has their cause and the alarm that replaced this one.
 
 **The miss on `node_loss_30k`** is a vanished player whose standby was on the killed node. Their main connection alone proves nothing, so they get 11.2 s. A shorter timeout
 would lose the answer of a player whose only connection is stalled, because that client needs up to 6.5 s on a fast link to notice and rejoin.
@@ -104,13 +101,13 @@ would lose the answer of a player whose only connection is stalled, because that
 `slow_link_failover` flagged 66 of 180 honest winners, every one on a 900 ms link, against 8 to 17 with 0.4.0. The first guess, that those players are hedged and lose their round-trip
 bound, was wrong: 543 of 549 such answers came on the main connection, with a usual round trip of 220 ms. The load generator caps a link at 220 ms until the player's standby has joined,
 and the server keeps the shortest sample for one or two minutes. Without that cap, 14 winners were flagged, and 10 with a frozen node. The cap also shortens the frozen node's median
-to 1,255 ms, so the table has the runs without it. The change is `experiments/initial-link-delay/real-delay-after-welcome.patch`, not yet applied; on a trace with
-a long stall, it can postpone round 1.
+to 1,255 ms, so the table has the runs without it. The generator now caps the delay only until the first welcome; on a trace with
+a long stall, that can postpone round 1.
 
 ### Simulation
 
 Players now keep standbys, reload, and close with each code. `WaitScenario` scripts 21 faults, and 20 mutations of the policy each fail one of them.
-The probe's restart at an opening has no mutation, because the deadline covers the same cases.
+The probe's restart at an opening had no mutation, and was later deleted.
 
 The target of no lost answer in 100,000 fresh seeds is **missed**: seeds 6,000,000 to 6,099,999 at commit c3cf392a lost three, and violated no other check.
 
@@ -125,6 +122,8 @@ missed flags and an unverified round trip on disturbed links, and a usual round 
 
 The checker was then narrowed, so that it exempts only stalls too small for an alarm. Of seeds 7,000,000 to 7,024,999 it failed one, 7001113: a stall of a whole node's uplink and a separate
 stall of one player's standby overlapped. Why that node's alarm did not hold the room is not traced.
+
+[lost-answers-in-rare-seeds.md](../bugs/lost-answers-in-rare-seeds.md) traces and fixes these four.
 
 ### A browser test that met the limit
 

@@ -65,7 +65,8 @@ Each node also remembers the rooms that it failed to open, which covers the retr
 
 A model tester who had not written the code found four gaps on real processes:
 
-- A retry named a room that had revealed and was then deleted, and so learned nothing from it. The tombstone now keeps the number of a last question that was withheld.
+- A retry named a room that had revealed and was then deleted, and so learned nothing from it. The tombstone now keeps the number of the last question that was withheld.
+  A first fix looked only at the final question, and missed a room that had played on. The header now carries that number, so a deletion reads no body.
 - The metric of late winners rose only for a correct answer, and a read-only key can scrape it. It now counts at the release.
 - A read-only backup waited while it created its checkpoint. Each retry took a newer one, so it never ended beside overlapping shows. Now the pages of one checkpoint wait.
 - An explicit `after_window` was ignored during an upgrade. It is now refused.
@@ -86,7 +87,7 @@ declared its latencies invalid. It found no broken promise. No run without withh
 
 - Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
   They equal two uses of one question, whose secrecy is the host's.
-- So is a retry whose earlier rooms were all lost in a recovery. Rooms that were deleted after further questions are a known issue, because a tombstone could record more.
+- So is a retry whose earlier rooms were all lost in a recovery.
 - If a shard of `other_rooms` does not reply within 1 s, the wins are not verified.
 - If no shard with an earlier room replies within 200 ms, a retry of the whole request does not learn of that room. This needs a second fault, and
   looks like a first attempt beside a failover. Assuming the worst would unverify 4,000 rooms whenever one shard is slow.
@@ -94,4 +95,4 @@ declared its latencies invalid. It found no broken promise. No run without withh
 ## Tests
 
 `WithheldRulingTest` covers the primary in virtual time. `WithheldRulingIT` covers the routes, a killed primary and three kinds of retry on real processes.
-The seeded simulation opens no withheld question yet.
+The [seeded simulation](checking-shows.md) plays bulk openings and releases under faults.

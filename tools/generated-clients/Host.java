@@ -49,8 +49,8 @@ void main(String[] arguments) throws Exception {
     api.deleteRoom(otherRoomId, null);
     assertEqual(api.listRooms(null, null).getNext(), null);
     for (String partition : api.listFeedPartitions().getPartitions()) {
-        String cursor = api.readFeed(partition, null, null, null).getCursor();
-        assertEqual(api.readFeedEvents(partition, null, null, null).getCursor(), cursor);
+        String cursor = api.readFeed(partition, null, null, null, null).getCursor();
+        assertEqual(api.readFeedEvents(partition, null, null, null, null).getCursor(), cursor);
     }
 
     assertEqual(api.getClusterStatus().getNodes().size(), 1);

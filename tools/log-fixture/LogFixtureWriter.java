@@ -18,13 +18,16 @@ import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * Writes two histories for each seed: a {@link RandomWorkload}, and the restore of a backup of its first half. A line holds an
+ * Writes four histories for each seed: a {@link RandomWorkload}, a {@link QuizWorkload}, and the restore of each one's first half. A line holds an
  * entry, its effects and the store's checksum. An empty line ends a history.
  */
 final class LogFixtureWriter {
     private static final int PAGE_VALUE_COUNT = 16;
     private static final Set<Class<?>> RESTORED_RECORD_TYPES = Set.of(
             LogRecord.Judge.class,
+            LogRecord.ReleaseRuling.class,
+            LogRecord.DisqualifyInShow.class,
+            LogRecord.ApplyShowVerdict.class,
             LogRecord.CloseRoom.class,
             LogRecord.DeleteRoom.class,
             LogRecord.StartPlayerErasure.class,
@@ -52,6 +55,8 @@ final class LogFixtureWriter {
                     commitRareRecords();
                 });
                 writeHistory(() -> restoreFirstHalf(entries));
+                List<byte[]> quizEntries = writeHistory(() -> new QuizWorkload(seed).runSteps());
+                writeHistory(() -> restoreFirstHalf(quizEntries));
             }
         }
     }

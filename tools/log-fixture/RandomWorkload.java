@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Seeded host requests, player inputs and faults for the core of release 0.4.0. Held commits make it pipeline its records. */
+/** Seeded host requests, player inputs and faults for the core of release 0.5.0. Held commits make it pipeline its records. */
 final class RandomWorkload {
     private static final int STEP_COUNT = 500;
     /** Exceeds one page of results. */
@@ -37,7 +37,7 @@ final class RandomWorkload {
 
     void runSteps() {
         for (int step = 0; step < STEP_COUNT; step++) {
-            shard.protocolVersion = seed % 3 == 0 && step < STEP_COUNT / 3 ? 3 : 4;
+            shard.protocolVersion = seed % 3 == 0 && step < STEP_COUNT / 3 ? 4 : 5;
             if (step == 0) {
                 for (int index = 0; seed % 16 == 1 && index < LARGE_ROOM_PLAYER_COUNT; index++) {
                     joinPlayer("player" + index);
@@ -57,8 +57,7 @@ final class RandomWorkload {
         if (action < 20 && !shard.commitsHeld && (room == null || room.isClosed())) {
             createRoom();
         } else if (action < 30) {
-            HostRequest command = createCommand(lastQuestion);
-            submitCommand(command);
+            submitCommand(createCommand(lastQuestion).withActor(shard.protocolVersion >= 5 ? "key" : null));
         } else if (action < 42) {
             openQuestion(lastQuestion + 1);
         } else if (action < 54) {
@@ -75,7 +74,7 @@ final class RandomWorkload {
             shard.restartFromSnapshot();
         } else if (random.nextInt(3) == 0) {
             delayJoinsPastTimeLimit();
-        } else if (shard.protocolVersion >= 4) {
+        } else {
             shard.commitsHeld = false;
             shard.resetHistory();
             shard.advanceMillis(100);
@@ -85,7 +84,7 @@ final class RandomWorkload {
     private void submitCommand(HostRequest command) {
         boolean isKeyed = command instanceof HostRequest.Judge || command instanceof HostRequest.SetBan
                 || command instanceof HostRequest.ErasePlayer || command instanceof HostRequest.CloseRoom;
-        if (isKeyed && shard.protocolVersion >= 4
+        if (isKeyed
                 && shard.submitRequest(new HostRequest.GetFencingToken()).getNow(null)
                         instanceof HostReply.FencingTokenIssued issued) {
             shard.submitRequest(new HostRequest.Fenced(issued.token(), command, "key" + random.nextInt()));
@@ -114,7 +113,7 @@ final class RandomWorkload {
                 roomIds.getLast(),
                 new RoomSettings(100_000, 500_000),
                 new RoomMetadata(random.nextBoolean() ? "name" : null, 10 * random.nextInt(3))
-                        .withCreationTime(shard.now, shard.protocolVersion)));
+                        .withCreationTime(shard.now)));
         if (random.nextInt(4) == 0) {
             createRoom(); // The previous one stays idle, and can expire while it is open.
         } else {
@@ -155,7 +154,7 @@ final class RandomWorkload {
                                 ? new QuestionSettings.CloseAfter(random.nextInt(1, 3), 50_000L * random.nextInt(2))
                                 : null,
                         random.nextInt(5) == 0 ? List.of("ana") : List.of(),
-                        shard.protocolVersion >= 3 && random.nextInt(5) == 0 ? PLAYER_IDS.subList(1, 4) : null,
+                        random.nextInt(5) == 0 ? PLAYER_IDS.subList(1, 4) : null,
                         "00")));
         for (TestConnection connection : connections) {
             var prompt = connection.prompt;

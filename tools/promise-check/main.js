@@ -1,6 +1,7 @@
 import { mkdir, mkdtemp, readFile, rm } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { ChartScenario } from './chart/scenario.js';
 import { checkHistory } from './checks/index.js';
 import { Cluster, waitUntilReady } from './cluster.js';
 import { injectFault } from './faults.js';
@@ -10,6 +11,8 @@ import { Network } from './network.js';
 import { parseOptions, USAGE } from './options.js';
 import { runProbes } from './probes/index.js';
 import { ReverseProxy } from './proxy.js';
+import { checkQuizHistory } from './quiz/checks.js';
+import { playQuizUnderFaults } from './quiz/phase.js';
 import { Random } from './random.js';
 import { monitorStarvation } from './starvation.js';
 import { readClock, sleep } from './time.js';
@@ -52,6 +55,11 @@ async function playUnderFaults(cluster, options) {
   await workload.auditStoredData();
 }
 
+/** @param {string} path @param {Options} options */
+async function checkHistoryFile(path, options) {
+  return (options.playsQuiz ? checkQuizHistory : checkHistory)(await readHistory(path));
+}
+
 /** @param {Options} options @param {string} outputDirectory @returns {Promise<Result[]>} */
 async function checkLocalCluster(options, outputDirectory) {
   const historyPath = join(outputDirectory, 'history.jsonl');
@@ -63,7 +71,7 @@ async function checkLocalCluster(options, outputDirectory) {
   await cluster.startLauncher();
   const probeResults = options.onlyPhase === 'faults' ? [] : await runProbes(cluster);
   if (options.onlyPhase !== 'probes') {
-    await playUnderFaults(cluster, options).catch((error) =>
+    await (options.playsQuiz ? playQuizUnderFaults : playUnderFaults)(cluster, options).catch((error) =>
       history.recordEvent({ kind: 'failure', at: readClock(), detail: error.message }),
     );
   }
@@ -72,16 +80,35 @@ async function checkLocalCluster(options, outputDirectory) {
   process.off('exit', stopCluster);
   return options.onlyPhase === 'probes'
     ? probeResults
-    : [...probeResults, ...checkHistory(await readHistory(historyPath))];
+    : [...probeResults, ...(await checkHistoryFile(historyPath, options))];
+}
+
+/** @param {Options} options @param {string} outputDirectory */
+async function checkExistingCluster(options, outputDirectory) {
+  const manifest = JSON.parse(await readFile(options.manifestPath ?? '', 'utf8'));
+  return checkExternalFaults(manifest, options, outputDirectory, () => {
+    console.error(
+      `Inject faults for ${options.durationMs} ms. Time 0 is ${new Date(performance.timeOrigin).toISOString()}`,
+    );
+    return sleep(options.durationMs);
+  });
+}
+
+/** @param {Options} options @param {string} outputDirectory */
+async function checkChart(options, outputDirectory) {
+  const scenario = new ChartScenario(outputDirectory, options.basePort);
+  await scenario.install();
+  const results = await checkExternalFaults(scenario.manifest, options, outputDirectory, () => scenario.runSteps());
+  scenario.installation.killAllPods();
+  return results;
 }
 
 /**
- * The times of the faults are unknown, so all of `options.durationMs` counts as one fault of every node.
- * @param {Options} options @param {string} outputDirectory @returns {Promise<Result[]>}
+ * The times of the faults are unknown, so all of `awaitFaults` counts as one fault of every node.
+ * @param {import('./cluster.js').Manifest} manifest @param {Options} options @param {string} outputDirectory
+ * @param {() => Promise<unknown>} awaitFaults @returns {Promise<Result[]>}
  */
-async function checkExistingCluster(options, outputDirectory) {
-  /** @type {import('./cluster.js').Manifest} */
-  const manifest = JSON.parse(await readFile(options.manifestPath ?? '', 'utf8'));
+async function checkExternalFaults(manifest, options, outputDirectory, awaitFaults) {
   await waitUntilReady(manifest);
   const historyPath = join(outputDirectory, 'history.jsonl');
   const recorder = new HistoryWriter(historyPath);
@@ -91,10 +118,7 @@ async function checkExistingCluster(options, outputDirectory) {
     recorder.recordEvent({ kind: 'failure', at: readClock(), detail: message });
   const startAt = readClock();
   await workload.start();
-  console.error(
-    `Inject faults for ${options.durationMs} ms. Time 0 is ${new Date(performance.timeOrigin).toISOString()}`,
-  );
-  await sleep(options.durationMs);
+  await awaitFaults().catch(recordFailure);
   await waitUntilReady(manifest).catch(recordFailure);
   recorder.recordEvent({ kind: 'fault', startAt, at: readClock(), action: 'external', nodeId: '' });
   for (const { node_id: nodeId } of manifest.nodes) {
@@ -124,12 +148,12 @@ async function runCommand(options) {
     console.log(USAGE);
     return 0;
   }
-  if (options.historyPath) return printResults(checkHistory(await readHistory(options.historyPath)));
+  if (options.historyPath) return printResults(await checkHistoryFile(options.historyPath, options));
   if (options.outputDirectory) await mkdir(options.outputDirectory);
   const outputDirectory = options.outputDirectory || (await mkdtemp(join(tmpdir(), 'promise-check-')));
-  const checkCluster = options.manifestPath ? checkExistingCluster : checkLocalCluster;
+  const checkCluster = options.usesChart ? checkChart : options.manifestPath ? checkExistingCluster : checkLocalCluster;
   const exitCode = printResults(await checkCluster(options, outputDirectory));
-  if (exitCode === 0 && !options.outputDirectory) await rm(outputDirectory, { recursive: true });
+  if (exitCode === 0 && !options.outputDirectory) await rm(outputDirectory, { recursive: true, maxRetries: 5 });
   else console.log(`The history and logs of seed ${options.seed} are in ${outputDirectory}`);
   return exitCode;
 }

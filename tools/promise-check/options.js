@@ -21,6 +21,8 @@ export const USAGE = `Usage: tools/promise-check/run [OPTION]...
   --output DIR         new directory for the history and logs (default: temporary, kept after a failure)
   --cluster FILE       plays on the running cluster of this manifest, and injects no fault
   --duration N         seconds for which others may inject faults into that cluster (default 300)
+  --quiz               plays scored rooms and shows under the faults, and checks only their grades and standings
+  --chart              runs the Helm chart's pods as processes, and restarts and scales them; needs helm, haproxy and root
   --history FILE       checks a recorded history.jsonl and starts nothing
 FAIRBUZZ_BIN overrides bin/fairbuzz.`;
 
@@ -66,18 +68,20 @@ export function parseOptions(args) {
       cluster: text,
       duration: text,
       'no-proxy': { type: 'boolean' },
+      quiz: { type: 'boolean' },
+      chart: { type: 'boolean' },
       help: { type: 'boolean' },
     },
   });
   const nodeCount = parseInteger('nodes', values.nodes ?? '4', 3, 12);
-  const usesProxy = !values['no-proxy'];
+  const usesProxy = !values['no-proxy'] && !values.quiz;
   const isPossible = (/** @type {string} */ name) =>
     name === 'drain' ? nodeCount > 3 : usesProxy || !name.startsWith('proxy_');
   const actions =
     values.actions?.split(',').map((name) => parseChoice('actions', name, ACTION_NAMES)) ??
     ACTION_NAMES.filter(isPossible);
   if (!actions.every(isPossible))
-    throw new Error('--actions: drain needs 4 nodes, and proxy_* conflicts with --no-proxy');
+    throw new Error('--actions: drain needs 4 nodes, and proxy_* conflicts with --no-proxy and --quiz');
   return {
     seed: parseInteger('seed', values.seed ?? '1', 0, Number.MAX_SAFE_INTEGER),
     nodeCount,
@@ -91,9 +95,11 @@ export function parseOptions(args) {
     faultCount: parseInteger('faults', values.faults ?? `${actions.length}`, 1, 200),
     basePort: parseInteger('base-port', values['base-port'] ?? '30000', 1024, 65_000),
     actions,
-    onlyPhase: values.only && parseChoice('only', values.only, ['probes', 'faults']),
+    onlyPhase: values.quiz ? 'faults' : values.only && parseChoice('only', values.only, ['probes', 'faults']),
     outputDirectory: values.output && resolve(values.output),
     manifestPath: values.cluster,
+    playsQuiz: values.quiz,
+    usesChart: values.chart,
     durationMs: 1000 * parseInteger('duration', values.duration ?? '300', 1, 3600),
     historyPath: values.history,
     showsHelp: values.help,

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Usage: run_with_stalls.py COMMAND...
+"""Usage: [STALL_SECONDS=0.5] run_with_stalls.py COMMAND...
 
-Runs COMMAND as a busy build machine would. About every 2 s, one of its processes or all of them stop for 0.5 s, and one
-fsync in 200 takes 0.5 s longer. Needs a C compiler. See journal/test-stalls.md.
+Runs COMMAND as a busy build machine would. About every 2 s, one of its processes or all of them stop for STALL_SECONDS,
+and one fsync in 200 takes 0.5 s longer. Needs a C compiler. See journal/decisions/test-stalls.md.
 """
 
 import contextlib
@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-STALL_SECONDS = 0.5
+STALL_SECONDS = float(os.environ.get("STALL_SECONDS", "0.5"))
 
 
 def list_descendants(pid: int) -> list[int]:
@@ -24,6 +24,12 @@ def list_descendants(pid: int) -> list[int]:
         for children_file in Path(f"/proc/{pid}/task").glob("*/children"):
             children.extend(map(int, children_file.read_text().split()))
     return children + [descendant for child in children for descendant in list_descendants(child)]
+
+
+def is_stopped(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return "State:\tT" in Path(f"/proc/{pid}/status").read_text()
+    return False
 
 
 def send_signal(pids: list[int], signal_number: int) -> None:
@@ -38,7 +44,8 @@ def run_command(command: list[str], library: Path) -> int:
     stall_count = 0
     while process.poll() is None:
         time.sleep(random.uniform(0.5, 2.5))
-        if pids := list_descendants(process.pid):
+        # SIGCONT would end a pause that COMMAND itself injects.
+        if pids := [pid for pid in list_descendants(process.pid) if not is_stopped(pid)]:
             stalled_pids = pids if random.random() < 0.3 else [random.choice(pids)]
             try:
                 send_signal(stalled_pids, signal.SIGSTOP)

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S node --experimental-websocket --no-warnings
 // @ts-check
-// Writes a fixture for StoredFormatIT: data.tar.gz, backup.zip and responses.json.
+// Writes a fixture for StoredFormatIT: data.tar.gz, backup.zip, archive.tar.gz and responses.json.
 // It uses the API of this release; run the version of an earlier release's commit for that release.
 // Usage: tools/stored-fixture/create.mjs FAIRBUZZ_BIN OUTPUT_DIRECTORY [BASE_PORT]
 // One game ends up in a snapshot and a second one only in the log. Each has an open question when the node is killed.
@@ -11,17 +11,20 @@ import fs from 'node:fs';
 import os from 'node:os';
 import path from 'node:path';
 import { setTimeout as sleep } from 'node:timers/promises';
+import { playQuizzes } from './quiz.mjs';
 
 const PLAYER_IDS = ['zoë 🎉', '<b>"x"', 'tied', 'understated', 'refused', 'late'];
 /** A ranking with this many more players fills two stored pages. */
 const EXTRA_PLAYER_COUNT = 130;
 const OPEN_QUESTION = 6;
+const FEED_ROUTE = '/v1/feeds/0/events?limit=1000';
 
 const [fairbuzz, outputDirectory, basePort = '0'] = process.argv.slice(2);
 assert(outputDirectory, 'usage: create.mjs FAIRBUZZ_BIN OUTPUT_DIRECTORY [BASE_PORT]');
 const clusterDirectory = fs.mkdtempSync(path.join(os.tmpdir(), 'stored-fixture-'));
 const manifestFile = path.join(clusterDirectory, 'cluster.json');
 const nodeDirectory = path.join(clusterDirectory, 'n1');
+const archiveDirectory = path.join(clusterDirectory, 'archive');
 const readManifest = () => JSON.parse(fs.readFileSync(manifestFile, 'utf8'));
 
 /** @template T @param {() => T} findValue @returns {Promise<NonNullable<T>>} */
@@ -137,6 +140,26 @@ async function fillLogUntilSnapshot() {
   }
 }
 
+/** Resolves once the archive holds a copy, so that later writes are archived as changes. */
+async function startFollower() {
+  const follower = spawn(fairbuzz, ['backup', '--cluster', manifestFile, '--follow', archiveDirectory]);
+  process.once('exit', () => follower.kill());
+  let log = '';
+  follower.stderr.on('data', (data) => (log += data));
+  await waitUntil(() => log.includes('the archive is current'));
+  return follower;
+}
+
+/** Writes a last feed event, and waits until the archive holds it. */
+async function waitForArchive() {
+  await callApi('DELETE', await createRoom());
+  for (const deadline = performance.now() + 60_000; performance.now() < deadline; await sleep(100)) {
+    const page = JSON.parse(await callApi('GET', FEED_ROUTE));
+    if (page.archived_position === page.events.at(-1).position) return;
+  }
+  throw new Error('timeout waiting for the archive');
+}
+
 const launcherArguments = ['--nodes', '1', '--data-dir', clusterDirectory, '--base-port', basePort];
 const launcher = spawn(fairbuzz, ['cluster', 'start', ...launcherArguments, '--set', 'node.warm_up_ms=0'], {
   stdio: 'inherit',
@@ -146,10 +169,15 @@ try {
   await waitUntil(() => fs.existsSync(manifestFile));
   const routes = await playGame();
   await callApi('DELETE', await createRoom());
-  // The first game's five rulings and two judgements, and the deleted room's two events.
-  routes.push('/v1/feeds/0/events?limit=9');
+  routes.push(...(await playQuizzes({ callApi, createRoom, joinRoom })));
+  // The events so far, with their times and actors.
+  routes.push(`/v1/feeds/0/events?limit=${JSON.parse(await callApi('GET', FEED_ROUTE)).events.length}`);
   await fillLogUntilSnapshot();
-  routes.push(...(await playGame()));
+  const follower = await startFollower();
+  routes.push(...(await playQuizzes({ callApi, createRoom, joinRoom })), ...(await playGame()));
+  await waitForArchive();
+  follower.kill();
+  await once(follower, 'exit');
   const responses = await Promise.all(routes.map(async (route) => [route, await callApi('GET', route)]));
   const backupFile = path.join(clusterDirectory, 'backup.zip');
   execFileSync(fairbuzz, ['backup', '--cluster', manifestFile, '--output', backupFile]);
@@ -161,6 +189,7 @@ try {
     path.join(outputDirectory, 'responses.json'),
     `${JSON.stringify(Object.fromEntries(responses), null, 1)}\n`,
   );
+  execFileSync('tar', ['-czf', path.join(outputDirectory, 'archive.tar.gz'), '-C', clusterDirectory, 'archive']);
   execFileSync('tar', [
     '-czf',
     path.join(outputDirectory, 'data.tar.gz'),

@@ -6,6 +6,7 @@
  * @property {string} [idempotency_key] A repeated key returns the same room. Default: random for each call.
  * @property {number} [retention_s]
  * @property {number} [expected_players] An estimate that helps to balance the nodes.
+ * @property {string} [primary_zone] The zone that should hold the room's primary.
  * @property {number} [min_allowance_ms]
  * @property {number} [max_link_delay_ms]
  */
@@ -41,15 +42,35 @@
  * @property {unknown} prompt Any JSON value.
  * @property {number} [answer_window_ms]
  * @property {number} [min_reaction_ms]
- * @property {string[]} [correct_choices]
+ * @property {string[]} [correct_choices] With `grading: 'nearest'`, one number.
+ * @property {Grading} [grading] Default `exact`.
+ * @property {{win?: number, correct?: number, speed?: number}} [points] Makes the question count in the standings.
+ * @property {boolean} [reveal] Adds the correct choices and the count of each choice to the players' ruling frames.
  * @property {{answer_count: number, trailing_ms: number}} [close_after]
  * @property {string[]} [excluded_players]
  * @property {string[]} [allowed_players] Only they may answer. An empty list allows nobody.
  */
 
+/** @typedef {'exact' | 'text' | 'nearest' | 'host'} Grading */
+
+/**
+ * The lists of players override the choices.
+ * @typedef {{grading: Exclude<Grading, 'host'>, correct_choices: string[], correct_players: string[],
+ *   incorrect_players: string[]}} AnswerKey
+ */
+
+/** @typedef {Partial<AnswerKey> & {reason: string}} RegradeRequest `grading` defaults to the question's, or to `text`. */
+/** @typedef {{rank: number, player_id: string, points: number, win_count: number, correct_count: number}} Standing */
+
+/**
+ * `question` is the last published question with points, or 0. With `judgement_count`, it identifies the version.
+ * @typedef {{question: number, judgement_count: number, player_count: number, standings: Standing[],
+ *   next: string | null}} StandingsPage
+ */
+
 /** @typedef {{room_id: string, question: number}} QuestionId */
 /** @typedef {QuestionId & {allowed_players?: string[]}} RoomOpening Its list replaces that of the body. */
-/** @typedef {'after_window' | 'immediately'} Publication When all but hosts get a bulk opening's rulings. */
+/** @typedef {'after_window' | 'immediately' | 'on_release'} Publication When all but hosts get a bulk opening's rulings. */
 /** @typedef {QuestionId & {status: number, code?: string, detail?: string}} OpenResult */
 
 /**
@@ -69,7 +90,8 @@
 
 /**
  * @typedef {QuestionId & {cutoff_us: number, winner: string | null, ranked_count: number, digest: string,
- *   winner_verified?: boolean, close_reason?: string, missing_count?: number, ranking: RankingEntry[]}} FullRuling
+ *   winner_verified?: boolean, close_reason?: string, missing_count?: number, show_id?: string,
+ *   show_question?: number, ranking: RankingEntry[]}} FullRuling
  */
 
 /**
@@ -88,10 +110,15 @@
 
 /** @typedef {AnswerReport & {player_id: string, correct?: boolean}} PlayerAnswer */
 /** @typedef {{player_id: string, reaction_us: number}} LateAnswer It arrived after the ruling, and would have won. */
-/** @typedef {{voided: boolean, winner: string | null, winner_flags: string[], winner_verified: boolean}} Verdict */
+/**
+ * Only an outcome and a feed event have the two durations, and only with a winner.
+ * @typedef {{voided: boolean, winner: string | null, winner_flags: string[], winner_verified: boolean,
+ *   max_possible_gain_ms?: number, margin_ms?: number}} Verdict
+ */
 
 /**
- * @typedef {QuestionId & Verdict & {sequence: number, kind: 'void' | 'disqualification', player_id: string | null,
+ * @typedef {QuestionId & Verdict & Attribution & {sequence: number, kind: 'void' | 'disqualification' | 'regrade',
+ *   answer_key?: AnswerKey, player_id: string | null,
  *   reason: string, digest: string | null}} Judgement
  */
 
@@ -103,22 +130,30 @@
 /** @typedef {QuestionId & Omit<Verdict, 'winner'> & {winner?: string, digest: string, close_reason: string}} FeedOutcome */
 
 /**
- * Later releases may add types; ignore unknown ones.
- * @typedef {{position: number, room_id: string} & (
- *   ({type: 'ruling'} & FeedOutcome)
- *   | ({type: 'judgement', previous_winner?: string, judgement: Judgement} & FeedOutcome & RestoreMark)
- *   | {type: 'late_winner', question: number, digest: string, late_answer: LateAnswer}
- *   | ({type: 'room_closed'} & RestoreMark) | {type: 'room_deleted'} | {type: 'erased', question: number})} FeedEvent
+ * Later releases may add types; ignore unknown ones. `show_id` marks a show's events, and a room's part in a show.
+ * @typedef {{position: number, room_id: string, show_id?: string} & Attribution & (
+ *   ({type: 'ruling' | 'show_ruling'} & FeedOutcome)
+ *   | ({type: 'judgement' | 'show_judgement', previous_winner?: string, judgement: Judgement} & FeedOutcome & RestoreMark)
+ *   | {type: 'late_winner' | 'show_late_winner', question: number, digest: string, late_answer: LateAnswer}
+ *   | ({type: 'room_closed' | 'show_closed'} & RestoreMark) | {type: 'room_deleted' | 'show_deleted'}
+ *   | {type: 'erased', question: number})} FeedEvent
  */
 
-/** @typedef {{events: FeedEvent[], cursor: string}} FeedEventPage */
+/**
+ * `actor` is the ID of the API key that judged, closed or deleted. `time` has the format of RFC 3339.
+ * @typedef {{actor?: string, time?: string}} Attribution
+ */
+
+/** @typedef {{key_id: string, scopes: string[], namespace: string | null, revoked: boolean}} KeySummary */
+
+/** @typedef {{events: FeedEvent[], cursor: string, archived_position?: number}} FeedEventPage */
 
 /**
  * @typedef {QuestionId & {winner: string | null, digest: string, winner_flags?: string[], winner_verified?: boolean,
  *   close_reason?: string}} FeedEntry
  */
 
-/** @typedef {{rulings: FeedEntry[], cursor: string}} FeedPage */
+/** @typedef {{rulings: FeedEntry[], cursor: string, archived_position?: number}} FeedPage */
 /** @typedef {{keys: {kty: string, crv: string, x: string, kid: string}[]}} SigningKeySet */
 
 /**
@@ -147,6 +182,14 @@
  * @typedef {{map_version: number, replication_factor: number, control_leader: string | null, control_members: string[],
  *   nodes: NodeStatus[], shards: ShardStatus[], risks: string[], questions_can_run: boolean, cached: boolean,
  *   cache_age_ms: number | null}} ClusterStatus
+ */
+
+/** @typedef {{locked: boolean, max_players: number, name_suffix: string}} JoinCodeSettings */
+/** @typedef {JoinCodeSettings & {code: string, joined_count: number}} JoinCode */
+
+/**
+ * A room that is unknown, closed, deleted or restored.
+ * @typedef {{room_id: string, status: number, code: string, detail: string}} RoomFailure
  */
 
 export {};

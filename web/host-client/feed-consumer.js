@@ -25,6 +25,7 @@ const FATAL_STATUSES = [400, 401, 403];
  *   `loadCursor` has a cursor. Without it, `onRestore` misses a partition that a restore lost before the consumer's start.
  * @property {Record<string, string> | Map<string, string>} [cursors] Initial cursors by partition, in place of
  *   `loadCursor`. Each is read even if the cluster does not list it. Other partitions are read from their start.
+ * @property {boolean} [archived] Delivers an event only once a continuous backup holds it, so that no restore loses it.
  * @property {AbortSignal} [signal] Stops the consumer.
  * @property {(error: unknown) => void} [onError] Called before each retry. Default: `console.warn`.
  * @property {(partition: string, cursor: string | undefined) => void} [onRestore] Called once for each cursor that a
@@ -69,6 +70,7 @@ class FeedConsumer {
   constructor(
     host,
     {
+      archived = false,
       cursors = {},
       onError = warnOfError,
       onRestore = warnOfRestore,
@@ -79,7 +81,7 @@ class FeedConsumer {
     },
   ) {
     this.#host = host;
-    this.#options = { onError, onRestore, handlePage, loadCursor, listSavedPartitions, signal };
+    this.#options = { archived, onError, onRestore, handlePage, loadCursor, listSavedPartitions, signal };
     this.#initialCursors = new Map(cursors instanceof Map ? cursors : Object.entries(cursors));
     // Reading from the start because of an unusable value, such as a promise, would repeat every payout.
     if (!(cursors instanceof Map) && Object.prototype.toString.call(cursors) !== '[object Object]') {
@@ -118,7 +120,8 @@ class FeedConsumer {
     const after = position.readCursor;
     let page;
     try {
-      page = await this.#host.readFeedEvents(partition, { after, wait_ms: LONG_POLL_MS, signal });
+      const archived = this.#options.archived || undefined;
+      page = await this.#host.readFeedEvents(partition, { after, archived, wait_ms: LONG_POLL_MS, signal });
     } catch (error) {
       if (!(error instanceof HostApiError) || error.code !== 'not_in_backup') throw error;
       const lostPosition = `${partition}/${after}`;
@@ -130,6 +133,9 @@ class FeedConsumer {
       return;
     }
     if (page.events.length > 0) {
+      if (this.#options.archived && page.archived_position === undefined) {
+        throw new Error('a node of release 0.4.0 or earlier ignores archived: true; upgrade the cluster');
+      }
       await this.#deliverPage(partition, { ...page, previousCursor: position.savedCursor }, signal);
       position.savedCursor = page.cursor;
     }

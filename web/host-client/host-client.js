@@ -1,20 +1,31 @@
 import { MAX_BATCH_SIZE, sampleRooms, splitArray, splitBulkOpening } from './batches.js';
 import { hasErrorCode, HostApiError } from './errors.js';
+import {
+  addIdempotencyKey,
+  callApi,
+  createIdempotencyKey,
+  formatPath,
+  iterateList,
+  RULING_POLL_MS,
+} from './requests.js';
+import { readCsv, sendRegrade } from './scoring.js';
+import { ShowClient } from './show-client.js';
 import { sleep } from './timers.js';
 import { checkTimeout, computeBackoffMs, RETRYABLE_STATUSES, RetryingTransport } from './transport.js';
 /** @import * as Api from './api-types.js' */
+/** @import { ListOptions } from './requests.js' */
+/** @import { RegradeOptions } from './scoring.js' */
 /** @import { CallOptions, HostClientOptions, RequestOptions } from './transport.js' */
 
-/** Short, because a node that pauses during a long poll is noticed only after it. */
-const RULING_POLL_MS = 5000;
 const STATUS_COLLECTING = 202;
 
-/** @typedef {CallOptions & {after?: string | number, limit?: number}} ListOptions `limit` is the page size. */
-/** @typedef {ListOptions & {wait_ms?: number}} FeedOptions */
+/** @typedef {ListOptions & {wait_ms?: number, archived?: boolean}} FeedOptions */
 
 /** The host API. Every method is idempotent, retries across nodes, and rejects with a `HostApiError`. */
 export class HostClient {
   #transport;
+  /** The calls for shows. @readonly */
+  shows = new ShowClient(this);
 
   /** @param {HostClientOptions} options */
   constructor(options) {
@@ -38,7 +49,7 @@ export class HostClient {
    */
   async createRoom(body = {}, options) {
     const key = body.idempotency_key ?? createIdempotencyKey();
-    return this.#callApi('POST', '/v1/rooms', options, { ...body, idempotency_key: key });
+    return callApi(this, 'POST', '/v1/rooms', options, { ...body, idempotency_key: key });
   }
 
   /**
@@ -47,7 +58,7 @@ export class HostClient {
    * @returns {Promise<Api.Room>}
    */
   async getRoom(roomId, options) {
-    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}`, options);
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}`, options);
   }
 
   /**
@@ -55,7 +66,26 @@ export class HostClient {
    * @returns {AsyncGenerator<Api.RoomSummary>}
    */
   listRooms(options) {
-    return this.#iterateList('/v1/rooms', 'rooms', options);
+    return iterateList(this, '/v1/rooms', 'rooms', options);
+  }
+
+  /**
+   * Needs the scope `operate`.
+   * @param {CallOptions} [options]
+   * @returns {Promise<{keys: Api.KeySummary[]}>}
+   */
+  async listKeys(options) {
+    return callApi(this, 'GET', '/v1/keys', options);
+  }
+
+  /**
+   * Revokes an API key on every node, permanently. Needs the scope `operate`.
+   * @param {string} keyId
+   * @param {CallOptions} [options]
+   * @returns {Promise<{key_id: string, unconfirmed_nodes: string[]}>}
+   */
+  async revokeKey(keyId, options) {
+    return callApi(this, 'PUT', formatPath`/v1/keys/${keyId}/revocation`, options);
   }
 
   /**
@@ -96,12 +126,45 @@ export class HostClient {
   }
 
   /**
+   * Creates the room's join code if it has none, and replaces all its settings.
+   * @param {string} roomId
+   * @param {Partial<Api.JoinCodeSettings>} [settings]
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.JoinCode>}
+   */
+  async setJoinCode(roomId, { locked, max_players, name_suffix } = {}, options) {
+    const body = { locked, max_players, name_suffix };
+    return this.#callFenced('PUT', formatPath`/v1/rooms/${roomId}`, '/join-code', options, body);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.JoinCode | null>}
+   */
+  async getJoinCode(roomId, options) {
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/join-code`, options).catch((error) => {
+      if (!hasErrorCode(error, 'join_code_not_found')) throw error;
+      return null;
+    });
+  }
+
+  /**
+   * Players keep their names and tokens. The next `setJoinCode` draws another code.
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   */
+  async deleteJoinCode(roomId, options) {
+    await this.#callFenced('DELETE', formatPath`/v1/rooms/${roomId}`, '/join-code', options);
+  }
+
+  /**
    * @param {string} roomId
    * @param {ListOptions} [options]
    * @returns {AsyncGenerator<Api.PlayerState>}
    */
   listPlayers(roomId, options) {
-    return this.#iterateList(formatPath`/v1/rooms/${roomId}/players`, 'players', options);
+    return iterateList(this, formatPath`/v1/rooms/${roomId}/players`, 'players', options);
   }
 
   /**
@@ -160,13 +223,40 @@ export class HostClient {
    * @param {string[]} roomIds
    * @param {string[]} urls
    * @param {CallOptions} [options]
-   * @returns {Promise<{room_id: string, status: number, code: string, detail: string}[]>} The rooms that are unknown,
-   *   closed, deleted or restored.
+   * @returns {Promise<Api.RoomFailure[]>}
    */
   async announceMediaToRooms(roomIds, urls, options) {
-    const createOptions = this.#prepareWrite(options);
-    const batches = splitArray('roomIds', roomIds, MAX_BATCH_SIZE);
-    return (await Promise.all(batches.map((batch) => this.#announceBatch(batch, urls, createOptions)))).flat();
+    return this.#announceToRooms(roomIds, { path: '/v1/media', fields: { urls } }, options);
+  }
+
+  /**
+   * Replaces the message that the room's clients have, and get after each join.
+   * @param {string} roomId
+   * @param {unknown} message Any JSON value of at most 4 KiB. `null` clears the message.
+   * @param {CallOptions} [options]
+   */
+  async sendMessage(roomId, message, options) {
+    await this.#callFenced('PUT', formatPath`/v1/rooms/${roomId}`, '/message', options, { message });
+  }
+
+  /**
+   * Like `sendMessage`, for any number of rooms.
+   * @param {string[]} roomIds
+   * @param {unknown} message
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.RoomFailure[]>}
+   */
+  async sendMessageToRooms(roomIds, message, options) {
+    return this.#announceToRooms(roomIds, { path: '/v1/messages', fields: { message } }, options);
+  }
+
+  /**
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   * @returns {Promise<{revision: number, message: unknown}>}
+   */
+  async getMessage(roomId, options) {
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/message`, options);
   }
 
   /**
@@ -176,18 +266,19 @@ export class HostClient {
    *   of players who hold every file, and who do not yet.
    */
   async getMedia(roomId, options) {
-    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/media`, options);
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/media`, options);
   }
 
   /**
    * @param {string} roomId
    * @param {number} question
-   * @param {Api.QuestionBody} body
+   * @param {Api.QuestionBody & {publish?: 'immediately' | 'on_release'}} body
    * @param {CallOptions} [options]
    * @returns {Promise<Api.QuestionId>}
    */
   async openQuestion(roomId, question, body, options) {
-    return this.#callApi(
+    return callApi(
+      this,
       'PUT',
       formatPath`/v1/rooms/${roomId}/questions/${question}`,
       addIdempotencyKey(options),
@@ -217,7 +308,7 @@ export class HostClient {
    * @returns {Promise<Api.QuestionState>}
    */
   async getQuestion(roomId, question, options) {
-    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}`, options);
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/questions/${question}`, options);
   }
 
   /**
@@ -226,7 +317,7 @@ export class HostClient {
    * @returns {AsyncGenerator<Api.QuestionState>}
    */
   listQuestions(roomId, options) {
-    return this.#iterateList(formatPath`/v1/rooms/${roomId}/questions`, 'questions', options);
+    return iterateList(this, formatPath`/v1/rooms/${roomId}/questions`, 'questions', options);
   }
 
   /**
@@ -238,11 +329,11 @@ export class HostClient {
    */
   async getRuling(roomId, question, options) {
     const path = formatPath`/v1/rooms/${roomId}/questions/${question}/ruling`;
-    const ruling = await this.#callApi('GET', path, options);
+    const ruling = await callApi(this, 'GET', path, options);
     if (!ruling || options?.offset !== undefined || options?.limit !== undefined) return ruling;
     let page = ruling;
     while (ruling.ranking.length < ruling.ranked_count && page.ranking.length > 0) {
-      page = await this.#callApi('GET', path, { ...options, offset: ruling.ranking.length });
+      page = await callApi(this, 'GET', path, { ...options, offset: ruling.ranking.length });
       ruling.ranking.push(...page.ranking);
     }
     return ruling;
@@ -270,7 +361,7 @@ export class HostClient {
    * @returns {Promise<Api.AnswerReport>}
    */
   async getAnswer(roomId, question, playerId, options) {
-    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}/answers/${playerId}`, options);
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/questions/${question}/answers/${playerId}`, options);
   }
 
   /**
@@ -280,7 +371,7 @@ export class HostClient {
    * @returns {AsyncGenerator<Api.PlayerAnswer>}
    */
   listAnswers(roomId, question, options) {
-    return this.#iterateList(formatPath`/v1/rooms/${roomId}/questions/${question}/answers`, 'answers', options);
+    return iterateList(this, formatPath`/v1/rooms/${roomId}/questions/${question}/answers`, 'answers', options);
   }
 
   /**
@@ -291,7 +382,8 @@ export class HostClient {
    * @returns {Promise<Api.Judgement>}
    */
   async voidQuestion(roomId, question, reason, options) {
-    return this.#callApi(
+    return callApi(
+      this,
       'PUT',
       formatPath`/v1/rooms/${roomId}/questions/${question}/void`,
       addIdempotencyKey(options),
@@ -307,7 +399,7 @@ export class HostClient {
    * @returns {Promise<Api.AwaitedPlayerList>}
    */
   async listAwaitedPlayers(roomId, question, options) {
-    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}/awaited`, options);
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/questions/${question}/awaited`, options);
   }
 
   /**
@@ -319,7 +411,7 @@ export class HostClient {
    */
   async closeQuestion(roomId, question, options) {
     const path = formatPath`/v1/rooms/${roomId}/questions/${question}/close`;
-    return this.#callApi('POST', path, addIdempotencyKey(options));
+    return callApi(this, 'POST', path, addIdempotencyKey(options));
   }
 
   /**
@@ -332,7 +424,82 @@ export class HostClient {
    */
   async disqualifyPlayer(roomId, question, playerId, reason, options) {
     const path = formatPath`/v1/rooms/${roomId}/questions/${question}/disqualifications/${playerId}`;
-    return this.#callApi('PUT', path, addIdempotencyKey(options), { reason });
+    return callApi(this, 'PUT', path, addIdempotencyKey(options), { reason });
+  }
+
+  /**
+   * Replaces a ruled question's whole answer key. Rejects with `question_open` before the ruling.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {Api.RegradeRequest} body
+   * @param {RegradeOptions} [options]
+   * @returns {Promise<Api.Judgement>}
+   */
+  async regradeQuestion(roomId, question, body, options) {
+    return sendRegrade(this, formatPath`/v1/rooms/${roomId}/questions/${question}`, body, options);
+  }
+
+  /**
+   * Returns one page, by default the first 100 entries.
+   * @param {string} roomId
+   * @param {ListOptions} [options]
+   * @returns {Promise<Api.StandingsPage>}
+   */
+  async getStandings(roomId, options) {
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/standings`, options);
+  }
+
+  /**
+   * Rejects with `standings_changed` if a ruling or a judgement comes between two pages.
+   * @param {string} roomId
+   * @param {ListOptions} [options]
+   * @returns {AsyncGenerator<Api.Standing>}
+   */
+  listStandings(roomId, options) {
+    return iterateList(this, formatPath`/v1/rooms/${roomId}/standings`, 'standings', options);
+  }
+
+  /**
+   * Returns a page with one entry, which has 0 points if the player is not listed.
+   * @param {string} roomId
+   * @param {string} playerId
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.StandingsPage>}
+   */
+  async getPlayerStanding(roomId, playerId, options) {
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/standings/${playerId}`, options);
+  }
+
+  /**
+   * Returns all entries as the text of a file for spreadsheets.
+   * @param {string} roomId
+   * @param {CallOptions} [options]
+   * @returns {Promise<string>}
+   */
+  async getStandingsCsv(roomId, options) {
+    return readCsv(this, formatPath`/v1/rooms/${roomId}/standings.csv`, options);
+  }
+
+  /**
+   * Publishes a ruling that `publish: 'on_release'` withheld. Rejects with `question_open` before the ruling.
+   * @param {string} roomId
+   * @param {number} question
+   * @param {CallOptions} [options]
+   * @returns {Promise<Api.Outcome>}
+   */
+  async releaseRuling(roomId, question, options) {
+    const path = formatPath`/v1/rooms/${roomId}/questions/${question}/release`;
+    return callApi(this, 'POST', path, addIdempotencyKey(options));
+  }
+
+  /**
+   * Like `releaseRuling`, for up to 10,000 rooms. It releases none while one has no ruling.
+   * @param {Api.QuestionId[]} rooms
+   * @param {CallOptions} [options]
+   */
+  async releaseRulings(rooms, options) {
+    const questionIds = rooms.map(({ room_id, question }) => ({ room_id, question }));
+    await callApi(this, 'POST', '/v1/releases', options, { rooms: questionIds });
   }
 
   /**
@@ -343,7 +510,7 @@ export class HostClient {
    * @returns {Promise<Api.Outcome>}
    */
   async getOutcome(roomId, question, options) {
-    return this.#callApi('GET', formatPath`/v1/rooms/${roomId}/questions/${question}/outcome`, options);
+    return callApi(this, 'GET', formatPath`/v1/rooms/${roomId}/questions/${question}/outcome`, options);
   }
 
   /**
@@ -355,7 +522,7 @@ export class HostClient {
    */
   async getCertificate(roomId, question, options) {
     const path = formatPath`/v1/rooms/${roomId}/questions/${question}/certificate`;
-    return (await this.#callApi('GET', path, options))?.certificate;
+    return (await callApi(this, 'GET', path, options))?.certificate;
   }
 
   /**
@@ -363,7 +530,7 @@ export class HostClient {
    * @returns {Promise<Api.SigningKeySet>}
    */
   async getSigningKeys(options) {
-    return this.#callApi('GET', '/.well-known/jwks.json', options);
+    return callApi(this, 'GET', '/.well-known/jwks.json', options);
   }
 
   /**
@@ -371,7 +538,7 @@ export class HostClient {
    * @returns {Promise<string[]>}
    */
   async listFeedPartitions(options) {
-    return (await this.#callApi('GET', '/v1/feeds', options)).partitions;
+    return (await callApi(this, 'GET', '/v1/feeds', options)).partitions;
   }
 
   /**
@@ -381,7 +548,7 @@ export class HostClient {
    * @returns {Promise<Api.FeedPage>}
    */
   async readFeed(partition, options) {
-    return this.#callApi('GET', formatPath`/v1/feeds/${partition}`, options);
+    return callApi(this, 'GET', formatPath`/v1/feeds/${partition}`, options);
   }
 
   /**
@@ -390,7 +557,7 @@ export class HostClient {
    * @returns {Promise<Api.FeedEventPage>}
    */
   async readFeedEvents(partition, options) {
-    return this.#callApi('GET', formatPath`/v1/feeds/${partition}/events`, options);
+    return callApi(this, 'GET', formatPath`/v1/feeds/${partition}/events`, options);
   }
 
   /**
@@ -398,7 +565,7 @@ export class HostClient {
    * @returns {Promise<Api.ClusterStatus>}
    */
   async getCluster(options) {
-    return this.#callApi('GET', '/v1/cluster', options);
+    return callApi(this, 'GET', '/v1/cluster', options);
   }
 
   /**
@@ -423,7 +590,7 @@ export class HostClient {
    * @returns {Promise<{rows: string[]}>}
    */
   async createQrCode(text, options) {
-    return this.#callApi('POST', '/v1/qr-codes', options, { text });
+    return callApi(this, 'POST', '/v1/qr-codes', options, { text });
   }
 
   /**
@@ -437,16 +604,6 @@ export class HostClient {
     if (!path.startsWith('/')) throw new TypeError(`path must start with "/", but is ${JSON.stringify(path)}`);
     const { status, body } = await this.#transport.sendRequest(method, path, options);
     return status === STATUS_COLLECTING ? undefined : body;
-  }
-
-  /**
-   * @param {string} method
-   * @param {string} path
-   * @param {CallOptions & Record<string, any>} [options] Other properties are query parameters.
-   * @param {object} [body]
-   */
-  #callApi(method, path, { signal, timeoutMs, ...query } = {}, body) {
-    return this.sendRequest(method, path, { signal, timeoutMs, query, body });
   }
 
   /**
@@ -472,7 +629,8 @@ export class HostClient {
     for (;;) {
       const response = await this.#readFencingToken('GET', `${scopePath}/fencing-token`, createOptions());
       try {
-        return await this.#callApi(
+        return await callApi(
+          this,
           method,
           scopePath + subpath,
           { ...createOptions(), fencing_token: response?.fencing_token },
@@ -498,41 +656,38 @@ export class HostClient {
   }
 
   /**
+   * @param {string[]} roomIds
+   * @param {Announcement} announcement
+   * @param {CallOptions} [options]
+   */
+  async #announceToRooms(roomIds, announcement, options) {
+    const createOptions = this.#prepareWrite(options);
+    const batches = splitArray('roomIds', roomIds, MAX_BATCH_SIZE);
+    return (await Promise.all(batches.map((batch) => this.#announceBatch(batch, announcement, createOptions)))).flat();
+  }
+
+  /**
    * Sends one fenced request for each group of rooms that shares a token, and returns the failures.
    * @param {string[]} roomIds
-   * @param {string[]} urls
+   * @param {Announcement} announcement
    * @param {() => {timeoutMs: number}} createOptions
    * @returns {Promise<any[]>}
    */
-  async #announceBatch(roomIds, urls, createOptions) {
+  async #announceBatch(roomIds, announcement, createOptions) {
     const response = await this.#readFencingToken('POST', '/v1/fencing-tokens', createOptions(), { room_ids: roomIds });
     /** @type {{room_ids: string[], fencing_token?: string, unavailable?: boolean}[]} */
     const groups = response?.groups ?? [{ room_ids: roomIds }];
     const calls = groups.map(async ({ room_ids, fencing_token, unavailable }) => {
-      if (unavailable) return this.#announceBatch(room_ids, urls, createOptions);
+      if (unavailable) return this.#announceBatch(room_ids, announcement, createOptions);
       try {
-        return (await this.#callApi('POST', '/v1/media', { ...createOptions(), fencing_token }, { room_ids, urls }))
-          .failures;
+        const body = { room_ids, ...announcement.fields };
+        return (await callApi(this, 'POST', announcement.path, { ...createOptions(), fencing_token }, body)).failures;
       } catch (error) {
         if (!needsNewToken(error, createOptions())) throw error;
-        return this.#announceBatch(room_ids, urls, createOptions);
+        return this.#announceBatch(room_ids, announcement, createOptions);
       }
     });
     return (await Promise.all(calls)).flat();
-  }
-
-  /**
-   * @param {string} path
-   * @param {string} itemsField
-   * @param {ListOptions} [options]
-   */
-  async *#iterateList(path, itemsField, options) {
-    let after = options?.after;
-    do {
-      const page = await this.#callApi('GET', path, { limit: MAX_BATCH_SIZE, ...options, after });
-      yield* page[itemsField];
-      after = page.next;
-    } while (typeof after === 'string');
   }
 
   /**
@@ -552,7 +707,7 @@ export class HostClient {
       const attemptOptions = { ...keyedOptions, timeoutMs: Math.max(1, deadlineMs - performance.now()) };
       const openedRooms = results.filter(({ status }) => status < 300);
       const request = createBulkOpening(rooms, shared, openedRooms);
-      const response = await this.#callApi('POST', '/v1/questions', attemptOptions, request).catch((error) => {
+      const response = await callApi(this, 'POST', '/v1/questions', attemptOptions, request).catch((error) => {
         if (attemptCount === 1 || !(error instanceof HostApiError)) throw error;
       });
       if (!response) return results; // The other rooms have opened, and these keep their retryable status.
@@ -564,6 +719,7 @@ export class HostClient {
   }
 }
 
+/** @typedef {{path: string, fields: object}} Announcement A bulk POST, with its body apart from `room_ids`. */
 /** @typedef {{body: Api.QuestionBody, publish?: Api.Publication, other_rooms: Api.QuestionId[]}} SharedOpening */
 
 /**
@@ -586,38 +742,10 @@ function isRetryable({ status, code }) {
   return RETRYABLE_STATUSES.includes(status) && code !== 'data_may_be_lost';
 }
 
-/** crypto.randomUUID() is unavailable on http: origins other than localhost. */
-function createIdempotencyKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join('-');
-}
-
-/**
- * Gives all attempts of one request the same outcome.
- * @param {CallOptions} [options]
- */
-function addIdempotencyKey(options) {
-  return { idempotency_key: createIdempotencyKey(), ...options };
-}
-
 /**
  * @param {unknown} error
  * @param {{timeoutMs: number}} options `timeoutMs` is the remaining time, and 1 after the deadline.
  */
 function needsNewToken(error, { timeoutMs }) {
   return hasErrorCode(error, 'stale_fencing_token') && timeoutMs > 1;
-}
-
-/**
- * A template tag that percent-encodes each value as one path segment.
- * @param {TemplateStringsArray} literals
- * @param {(string | number)[]} values
- */
-function formatPath(literals, ...values) {
-  const segments = values.map((value, index) => {
-    // URL parsers resolve "." and "..", even if percent-encoded: removing the player ".." would address the room.
-    const isValid = typeof value === 'string' ? !/^\.{0,2}$|\p{Surrogate}/u.test(value) : Number.isSafeInteger(value);
-    if (isValid) return encodeURIComponent(value);
-    throw new TypeError(`the ID after "${literals[index]}" is not a valid path segment: ${JSON.stringify(value)}`);
-  });
-  return String.raw(literals, ...segments);
 }

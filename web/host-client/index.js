@@ -1,5 +1,6 @@
 export * from './api-types.js';
-export { verifyCertificate, verifyRuling } from './certificates.js';
+export * from './show-types.js';
+export { verifyCertificate, verifyRuling, verifyShowCertificate, verifyShowRuling } from './certificates.js';
 export { HostApiError, VerificationError } from './errors.js';
 export { consumeFeed } from './feed-consumer.js';
 export { HostClient } from './host-client.js';

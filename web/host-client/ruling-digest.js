@@ -1,5 +1,6 @@
 import { VerificationError } from './errors.js';
-/** @import { FullRuling } from './api-types.js' */
+/** @import { FullRuling, RankingEntry } from './api-types.js' */
+/** @import { ShowRuling } from './show-types.js' */
 
 const ENCODER = new TextEncoder();
 
@@ -8,29 +9,75 @@ const ENCODER = new TextEncoder();
  * @param {FullRuling} ruling Must hold its whole ranking.
  */
 export async function computeDigest(ruling) {
-  const writer = new BinaryWriter();
   const isFormat1 = ruling.close_reason === undefined && ruling.winner_verified === undefined;
-  writer.writeString(isFormat1 ? 'fairbuzz-ruling-1' : 'fairbuzz-ruling-2');
-  writer.writeString(ruling.room_id);
+  const writer = writeHeader(isFormat1 ? 'fairbuzz-ruling-1' : 'fairbuzz-ruling-2', ruling.room_id, ruling);
+  for (const entry of ruling.ranking) writeEntry(writer, entry);
+  if (!isFormat1) writeTrailer(writer, ruling);
+  return formatHex(await writer.computeHash());
+}
+
+/**
+ * Like `computeDigest`, for a show. Each room's entries form one leaf.
+ * @param {ShowRuling} ruling
+ */
+export async function computeShowDigest(ruling) {
+  /** @type {Map<string, BinaryWriter>} In the order of each room's best rank. */
+  const leaves = new Map();
+  for (const entry of ruling.ranking) {
+    const room = `${entry.room_id}:${entry.partition}`;
+    const leaf = leaves.get(room) ?? new BinaryWriter();
+    leaves.set(room, leaf);
+    leaf.writeInt32(entry.rank);
+    writeEntry(leaf, entry);
+  }
+  const writer = writeHeader('fairbuzz-show-1', ruling.show_id, ruling);
+  for (const hash of await Promise.all([...leaves.values()].map((leaf) => leaf.computeHash()))) writer.writeBytes(hash);
+  writeTrailer(writer, ruling);
+  return formatHex(await writer.computeHash());
+}
+
+/**
+ * @param {string} format
+ * @param {string} id The room's or the show's.
+ * @param {FullRuling | ShowRuling} ruling
+ */
+function writeHeader(format, id, ruling) {
+  const writer = new BinaryWriter();
+  writer.writeString(format);
+  writer.writeString(id);
   writer.writeInt32(ruling.question);
   writer.writeInt64(ruling.cutoff_us);
   writer.writeString(ruling.winner);
   writer.writeInt32(ruling.ranked_count);
-  for (const entry of ruling.ranking) {
-    writer.writeString(entry.player_id);
-    writer.writeInt64(entry.reaction_us);
-    writer.writeString(entry.choice);
-    writer.writeBoolean(entry.correct);
-    checkType(Array.isArray(entry.flags), entry.flags, 'an array');
-    writer.writeInt32(entry.flags.length);
-    for (const flag of entry.flags) writer.writeString(flag);
-  }
-  if (!isFormat1) {
-    writer.writeString(ruling.close_reason ?? null);
-    writer.writeBoolean(ruling.winner_verified ?? null);
-  }
-  const digest = new Uint8Array(await crypto.subtle.digest('SHA-256', writer.getBytes()));
-  return Array.from(digest, (byte) => byte.toString(16).padStart(2, '0')).join('');
+  return writer;
+}
+
+/**
+ * @param {BinaryWriter} writer
+ * @param {RankingEntry} entry
+ */
+function writeEntry(writer, entry) {
+  writer.writeString(entry.player_id);
+  writer.writeInt64(entry.reaction_us);
+  writer.writeString(entry.choice);
+  writer.writeBoolean(entry.correct);
+  checkType(Array.isArray(entry.flags), entry.flags, 'an array');
+  writer.writeInt32(entry.flags.length);
+  for (const flag of entry.flags) writer.writeString(flag);
+}
+
+/**
+ * @param {BinaryWriter} writer
+ * @param {FullRuling | ShowRuling} ruling
+ */
+function writeTrailer(writer, ruling) {
+  writer.writeString(ruling.close_reason ?? null);
+  writer.writeBoolean(ruling.winner_verified ?? null);
+}
+
+/** @param {Uint8Array} bytes */
+function formatHex(bytes) {
+  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, '0')).join('');
 }
 
 /** A growing big-endian buffer. It coerces no value, since two different rulings would then share a digest. */
@@ -39,8 +86,14 @@ class BinaryWriter {
   #view = new DataView(this.#bytes.buffer);
   #length = 0;
 
-  getBytes() {
-    return this.#bytes.subarray(0, this.#length);
+  async computeHash() {
+    return new Uint8Array(await crypto.subtle.digest('SHA-256', this.#bytes.subarray(0, this.#length)));
+  }
+
+  /** @param {Uint8Array} bytes */
+  writeBytes(bytes) {
+    const offset = this.#appendBytes(bytes.length);
+    this.#bytes.set(bytes, offset);
   }
 
   /** @param {boolean | null} value */

@@ -146,7 +146,7 @@ export class RetryingTransport {
       return { error: new HostApiError(`${method} ${target}`, problem, { cause }), retryAfterMs: 0 };
     }
     const { status } = response;
-    const content = parseJson(text);
+    const content = response.headers.get('content-type')?.startsWith('text/csv') ? text : parseJson(text);
     if (status === 204 || (response.ok && content !== undefined)) return { status, body: content };
     const { code = 'invalid_response', detail = `${url} sent ${JSON.stringify(text.slice(0, 100))}` } = content ?? {};
     return {

@@ -3,7 +3,7 @@ import { computeDistancePx, CONTROL_SELECTOR, isElement, isRepeatedPress, watchP
 import { getInputTimeMs } from './input-time.js';
 import { checkKeys } from './validation.js';
 
-/** A touch that moves farther than this is a swipe. Browsers start to scroll at 8 to 15 px. */
+/** A touch that can pan and moves farther than this is a swipe. Browsers start to scroll at 8 to 15 px. */
 const MAX_TAP_DISTANCE_PX = 15;
 
 /**
@@ -49,7 +49,7 @@ export function bindElement(element, keys, beginPress) {
     if (event.button !== 0 || event.ctrlKey || !isEnabled() || isRepeatedPress(event)) return;
     const canScroll = event.pointerType !== 'mouse' && allowsScroll();
     const hasScrolled = () => event.timeStamp - scrollTimeStamp < SCROLL_SETTLE_MS;
-    if (canScroll) trackTouch(element.ownerDocument, event, beginPress, hasScrolled);
+    if (canScroll) trackTouch(element, event, beginPress, hasScrolled);
     else beginPress(getInputTimeMs(event))?.commit();
   }
 
@@ -147,15 +147,18 @@ function isUnplayedSound(element) {
 }
 
 /**
- * Commits a touch when it ends as a tap, and cancels it when it becomes a swipe or a pinch.
- * @param {Document} ownerDocument
+ * Commits a touch when it ends as a tap, and cancels it when it becomes a swipe or a pinch. A touch that cannot pan
+ * stays a tap for as long as it is inside `element`.
+ * @param {Element} element
  * @param {PointerEvent} start
  * @param {BeginPress} beginPress
  * @param {() => boolean} hasScrolled Whether an ancestor scrolled during the touch or just before it.
  */
-function trackTouch(ownerDocument, start, beginPress, hasScrolled) {
+function trackTouch(element, start, beginPress, hasScrolled) {
   const press = beginPress(getInputTimeMs(start));
   if (!press) return;
+  const { ownerDocument } = element;
+  const canPan = getComputedStyle(element).touchAction !== 'pinch-zoom';
   const controller = new AbortController();
   // A resting finger must not keep the room waiting for the pass.
   const timer = setTimeout(press.release, MAX_TAP_DURATION_MS);
@@ -163,7 +166,8 @@ function trackTouch(ownerDocument, start, beginPress, hasScrolled) {
   /** @param {PointerEvent} event */
   const handlePointerEvent = (event) => {
     if (event.pointerId !== start.pointerId) return;
-    const isSwipe = event.type === 'pointercancel' || computeDistancePx(start, event) > MAX_TAP_DISTANCE_PX;
+    const hasMoved = computeDistancePx(start, event) > MAX_TAP_DISTANCE_PX;
+    const isSwipe = event.type === 'pointercancel' || (hasMoved && (canPan || !containsPointer(element, event)));
     if (!isSwipe && event.type !== 'pointerup') return;
     controller.abort();
     const commitPress = () => press.commit(Math.max(0, event.timeStamp - start.timeStamp - MAX_TAP_DURATION_MS));
@@ -176,6 +180,15 @@ function trackTouch(ownerDocument, start, beginPress, hasScrolled) {
   for (const type of /** @type {const} */ (['pointermove', 'pointerup', 'pointercancel'])) {
     ownerDocument.addEventListener(type, handlePointerEvent, { capture: true, signal: controller.signal });
   }
+}
+
+/**
+ * @param {Element} element
+ * @param {PointerEvent} event
+ */
+function containsPointer(element, { clientX, clientY }) {
+  const { left, right, top, bottom } = element.getBoundingClientRect();
+  return clientX >= left && clientX <= right && clientY >= top && clientY <= bottom;
 }
 
 /**

@@ -215,12 +215,20 @@ export class ConnectionPool {
     const standby = this.#standby.connection;
     if (standby && !this.#connections.some((connection) => this.#isResponsive(connection))) {
       // On a fast link, the promotion counts as the first dial. A slow link has no time to await its welcome.
-      if (this.#isHealthy(standby) && this.#isFastLink && this.#staggerEndMs === Infinity) {
+      const isFirstDial = this.#isHealthy(standby) && this.#isFastLink && this.#staggerEndMs === Infinity;
+      this.#promoteStandby(standby);
+      if (isFirstDial && !this.#isAwaitingPromotion()) {
         this.#nextDialAtMs = this.#staggerEndMs = performance.now() + STAGGER_SPAN_MS;
       }
-      this.#promoteStandby(standby);
     }
-    this.#dialDueEndpoint();
+    if (this.#isAwaitingPromotion()) return;
+    // A connection that has resumed shows that the service was only slow, and further handshakes would slow it more.
+    if (this.#listHealthyConnections().length === 0) this.#dialDueEndpoint();
+  }
+
+  /** Beside a silent main connection no promotion is awaited, because the silence has used up the server's wait. */
+  #isAwaitingPromotion() {
+    return this.#connections.length === 1 && performance.now() < this.#connections[0].promotionDeadlineMs;
   }
 
   /** @param {Connection} standby */

@@ -1,4 +1,5 @@
 import { CLOSE_CODE_ABNORMAL, CLOSE_CODE_LEAVE } from './close-codes.js';
+import { reportUncaughtError } from './platform.js';
 import { Stopwatch } from './stopwatch.js';
 /** @import { EndpointProber } from './endpoint-prober.js' */
 /** @import { ClientMessage, ServerMessage, Welcome } from './messages.js' */
@@ -37,6 +38,12 @@ export class Connection {
   /** The first ping since the session's last dial or open question. */
   firstPingAtMs = Infinity;
   #maxFrameGapMs = INITIAL_FRAME_GAP_MS;
+  /** Whether the last ping asked for a permit before each dial of a standby. */
+  #needsStandbyPermit = false;
+  #hasStandbyPermit = false;
+  /** The extended timeouts of a node with many players. */
+  #timeouts = { reply_ms: 0, promotion_ms: 0 };
+  #promotedAtMs = 0;
   /** @type {WebSocket | undefined} */
   #socket;
   /**
@@ -81,6 +88,11 @@ export class Connection {
     return !this.isWelcomed || this.isPromoting;
   }
 
+  /** The time until which the server has asked the session to await this connection's promotion. */
+  get promotionDeadlineMs() {
+    return this.isPromoting ? this.#promotedAtMs + this.#timeouts.promotion_ms : -Infinity;
+  }
+
   /** The serving node's identity. */
   get node() {
     return this.welcome?.node;
@@ -93,6 +105,7 @@ export class Connection {
   promote(listener) {
     this.#listener = listener;
     this.isPromoting = true;
+    this.#promotedAtMs = performance.now();
     this.#maxFrameGapMs = INITIAL_FRAME_GAP_MS;
     this.#restartFrameDeadline();
     this.send({ type: 'promote' });
@@ -103,18 +116,27 @@ export class Connection {
       this.#socket = new WebSocket(this.endpoint);
     } catch (error) {
       // Browsers throw for a ws: endpoint on an https: page. Other endpoints may still work.
-      reportError(error);
+      reportUncaughtError(error);
       queueMicrotask(() => this.#listener.onClose(this, CLOSE_CODE_ABNORMAL, ''));
       return;
     }
-    const options = { signal: this.#abortController.signal };
-    this.#socket.addEventListener('open', () => this.#handleOpen(), options);
-    this.#socket.addEventListener('close', (event) => this.#listener.onClose(this, event.code, event.reason), options);
-    this.#socket.addEventListener(
-      'message',
-      ({ data }) => typeof data === 'string' && this.#handleMessage(JSON.parse(data)),
-      options,
-    );
+    // Node.js's ws package throws an error that has no listener. A close event follows each error.
+    this.#addSocketListener('error', () => {});
+    this.#addSocketListener('open', () => this.#handleOpen());
+    this.#addSocketListener('close', (event) => this.#listener.onClose(this, event.code, event.reason));
+    this.#addSocketListener('message', ({ data }) => typeof data === 'string' && this.#handleMessage(JSON.parse(data)));
+  }
+
+  /**
+   * `listener` is not called after `close`. React Native can ignore the option `signal`, which would do that.
+   * @template {keyof WebSocketEventMap} Type
+   * @param {Type} type
+   * @param {(event: WebSocketEventMap[Type]) => void} listener
+   */
+  #addSocketListener(type, listener) {
+    this.#socket?.addEventListener(type, (event) => {
+      if (!this.#abortController.signal.aborted) listener(event);
+    });
   }
 
   /** @param {ClientMessage} message */
@@ -127,7 +149,8 @@ export class Connection {
       this.joinStopwatch = new Stopwatch(performance.now());
     }
     if (message.type === 'answer' && !this.#replyDeadlinesMs.has(message.question)) {
-      this.#replyDeadlinesMs.set(message.question, performance.now() + this.#listener.getReplyTimeoutMs());
+      const timeoutMs = Math.max(this.#listener.getReplyTimeoutMs(), this.#timeouts.reply_ms);
+      this.#replyDeadlinesMs.set(message.question, performance.now() + timeoutMs);
       this.overdueAtMs = Math.min(this.overdueAtMs, this.getReplyDeadlineMs());
     }
   }
@@ -153,12 +176,23 @@ export class Connection {
     this.#listener.onOpen(this);
   }
 
+  /** Returns whether this main connection's node lets the session dial a standby, and uses up its permit. */
+  takeStandbyPermit() {
+    const isPermitted = this.#hasStandbyPermit || !this.#needsStandbyPermit;
+    this.#hasStandbyPermit = false;
+    return isPermitted;
+  }
+
   /** @param {ServerMessage} message */
   #handleMessage(message) {
     if (message.type === 'ping') {
       this.send({ type: 'pong', id: message.id });
       // A ping that precedes the promotion's welcome states a standby's interval.
       if (!this.isPromoting) this.#maxFrameGapMs = message.next_ms;
+      this.#needsStandbyPermit = typeof message.standby_permit === 'boolean';
+      this.#hasStandbyPermit ||= message.standby_permit === true;
+    } else if (message.type === 'timeouts') {
+      this.#timeouts = message;
     } else if (message.type === 'move') {
       this.isMoving = true;
     } else if (message.type === 'welcome') {

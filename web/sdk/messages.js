@@ -23,7 +23,8 @@
 /**
  * @typedef {object} Outcome
  * @property {'ranked' | 'unranked' | 'refused' | 'no_answer'} status
- * @property {number} [rank]
+ * @property {number} [rank] For a show's question, the rank in the whole show.
+ * @property {number} [room_rank] Only in a show of existing rooms.
  * @property {number} [reaction_us]
  * @property {RefusalReason} [reason]
  * @property {string} [choice]
@@ -33,6 +34,22 @@
  */
 
 /** @typedef {{rank: number, player_id: string, reaction_us: number, correct?: boolean, choice?: string}} TopEntry */
+
+/**
+ * @typedef {object} ShowSummary
+ * @property {string} show_id
+ * @property {number} question The show's number of the question; the ruling has the room's.
+ * @property {number} [correct_count] Absent without an answer key.
+ * @property {{choice: string, count: number}[]} choice_counts The 8 most frequent. Players chose these texts.
+ * @property {number} [room_ranked_count] Only in a show of existing rooms.
+ */
+
+/**
+ * @typedef {object} Reveal
+ * @property {string[]} [correct_choices] The first 16.
+ * @property {{choice: string, count: number}[]} choice_counts The 16 most frequent. Players chose these texts.
+ * @property {number} other_count The other ranked answers.
+ */
 
 /**
  * @typedef {object} Ruling
@@ -45,11 +62,14 @@
  * @property {string} [close_reason] `voided` if the host voided the open question.
  * @property {TopEntry} [winner_entry]
  * @property {TopEntry[]} top The first 10 ranking entries.
+ * @property {ShowSummary} [show] If present, the winner, the entries and the counts are those of the whole show.
+ * @property {boolean} [awaits_grading] The host grades the answers later, so nothing has `correct` yet.
+ * @property {Reveal} [reveal] Only for a question with `reveal: true` that has a ranking.
  * @property {Outcome} you
  */
 
 /**
- * A question's outcome after the host voided it or disqualified a player.
+ * A question's outcome after the host voided or regraded it, or disqualified a player.
  * @typedef {object} JudgedOutcome
  * @property {'outcome'} type
  * @property {number} question
@@ -58,6 +78,19 @@
  * @property {string | null} winner
  * @property {TopEntry} [winner_entry]
  * @property {string[]} disqualified Only the recipient, and players in the ruling's `top` or `winner_entry`.
+ * @property {string[]} [correct_players] Likewise those whose answer is now correct. Absent if the ruling's grading holds.
+ * @property {string[]} [correct_choices] Replaces those of the ruling's `reveal` after a regrade.
+ */
+
+/**
+ * @typedef {object} Standings
+ * @property {'standings'} type
+ * @property {string} [show_id] Absent for a room's own standings.
+ * @property {number} question The last published question with points; with `show_id`, the show's number.
+ * @property {number} judgement_count
+ * @property {number} player_count
+ * @property {{rank: number, player_id: string, points: number}[]} top The first 3 entries, or 10 for a spectator.
+ * @property {{rank: number, points: number}} [you] Absent for a spectator.
  */
 
 /**
@@ -88,20 +121,22 @@
  */
 
 /** @typedef {{type: 'media', revision: number, urls: string[]}} MediaList */
+/** @typedef {{type: 'message', revision: number, message: unknown}} HostMessage */
 /** @typedef {{type: 'move', endpoints: string[]}} Move */
-/** @typedef {{type: 'ping', id: number, next_ms: number}} Ping */
+/** @typedef {{type: 'ping', id: number, next_ms: number, standby_permit?: boolean}} Ping */
+/** @typedef {{type: 'timeouts', reply_ms: number, promotion_ms: number}} Timeouts */
 /** @typedef {{type: 'cutoff', question: number, cutoff_us: number}} Cutoff */
 /** @typedef {{type: 'receipt', question: number, reaction_us: number}} Receipt */
 /** @typedef {{type: 'refusal', question: number, reason: RefusalReason, detail: string}} Refusal */
 /** @typedef {{type: 'error', code: string, detail: string}} ProtocolError */
 /**
  * @typedef {Welcome | Move | Ping | Prompt | Recap | Cutoff | Receipt | Refusal | Ruling | JudgedOutcome
- *   | MediaList | Progress | ProtocolError} ServerMessage
+ *   | MediaList | HostMessage | Progress | Timeouts | Standings | ProtocolError} ServerMessage
  */
 
 /**
- * @typedef {{type: 'join', token: string, session_id: string, explicit_leave: boolean, standby?: true,
- *   main_node?: string}} Join
+ * @typedef {{type: 'join', token: string, session_id: string, explicit_leave: boolean, accepts_timeouts: boolean,
+ *   standby?: true, main_node?: string}} Join
  */
 /** @typedef {{type: 'promote'}} Promote */
 /** @typedef {{type: 'pong', id: number, unloading?: boolean}} Pong */

@@ -1,6 +1,6 @@
 /** @import { Answer } from './messages.js' */
 
-const FIRST_RESEND_MS = 1000;
+const FIRST_RESEND_MS = 1500;
 // The server owes each copy a frame, so copies at a fixed rate would add to the overload that delays the reply.
 const MAX_RESEND_INTERVAL_MS = 6000;
 const MAX_PENDING_ANSWER_COUNT = 8;

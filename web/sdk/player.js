@@ -1,4 +1,5 @@
 import { bindElement } from './answer-binding.js';
+import { Emitter } from './emitter.js';
 import { EndpointList } from './endpoint-list.js';
 import { getInputTimeMs } from './input-time.js';
 import { Session } from './session.js';
@@ -25,9 +26,25 @@ export function joinRoom(options) {
   return new Player(options);
 }
 
+/**
+ * A reactive framework calls the members of its state with a Proxy as `this`, which has no private fields.
+ * @param {Player} player
+ */
+function bindMembers(player) {
+  const prototype = Object.getPrototypeOf(player);
+  for (const [name, { get }] of Object.entries(Object.getOwnPropertyDescriptors(Player.prototype))) {
+    if (name === 'constructor') continue;
+    const getMember = () => Reflect.get(prototype, name, player);
+    const descriptor = get
+      ? { get: getMember }
+      : { value: (/** @type {unknown[]} */ ...args) => getMember().apply(player, args), writable: true };
+    Object.defineProperty(player, name, { ...descriptor, configurable: true });
+  }
+}
+
 /** A player or spectator in one room. */
 export class Player {
-  #events = new EventTarget();
+  #events = new Emitter();
   #token;
   /** @type {SessionOptions} */
   #sessionOptions;
@@ -44,9 +61,9 @@ export class Player {
       standby,
       getToken: () => this.#token,
       // The payload is frozen because a resent answer must equal the first copy.
-      emitEvent: (name, payload) =>
-        this.#events.dispatchEvent(new CustomEvent(name, { detail: Object.freeze(payload) })),
+      emitEvent: (name, payload) => this.#events.emitEvent(name, Object.freeze(payload)),
     };
+    bindMembers(this);
     this.#session = new Session(this.#sessionOptions);
   }
 
@@ -60,6 +77,11 @@ export class Player {
     return this.#session.closeReason;
   }
 
+  /** The latest `standings` event of this session, if any. */
+  get standings() {
+    return this.#session.standings;
+  }
+
   /**
    * Adds a listener. An exception in it is reported as uncaught and does not affect the session.
    * @template {keyof PlayerEvents} Name
@@ -68,9 +90,7 @@ export class Player {
    * @returns {() => void} A function that removes the listener.
    */
   on(name, listener) {
-    const handleEvent = (/** @type {Event} */ event) => listener(/** @type {CustomEvent} */ (event).detail);
-    this.#events.addEventListener(name, handleEvent);
-    return () => this.#events.removeEventListener(name, handleEvent);
+    return this.#events.addListener(name, listener);
   }
 
   /**

@@ -1,3 +1,4 @@
+import { isPageHidden } from './platform.js';
 import { loadCheckpoint, replaceCheckpoint } from './seat-store.js';
 import { hashSessionId } from './session-hash.js';
 /** @import { Prompt } from './messages.js' */
@@ -56,9 +57,9 @@ export class PromptCheckpoint {
 
   #updateStorage() {
     const isInactive =
-      this.#abortController.signal.aborted || this.#isUnloaded || document.hidden || this.#hasLaterStart();
+      this.#abortController.signal.aborted || this.#isUnloaded || isPageHidden() || this.#hasLaterStart();
     const { question, resumedMs } = this.#lastRound;
-    if (!document.hidden) this.#presentedQuestion = question;
+    if (!isPageHidden()) this.#presentedQuestion = question;
     const isUnseen = question > this.#presentedQuestion && !resumedMs;
     replaceCheckpoint(this.#sessionHash, isInactive ? { ...this.#lastRound, isUnseen } : undefined);
   }

@@ -1,3 +1,4 @@
+import { expectsAnimationFrame } from './platform.js';
 import { computeResumedMs } from './resumed-time.js';
 import { CLOCK_RESOLUTION_MS, Stopwatch } from './stopwatch.js';
 /** @import { Answer, Pass, Prompt } from './messages.js' */
@@ -9,7 +10,7 @@ const FRAME_INTERVAL_MS = 1000 / 60;
 
 /**
  * Timing starts at most this long after a prompt with media. The server cannot tell decoding from an understated reaction,
- * and flags more than 50 ms of either; see journal/sealed-media.md.
+ * and flags more than 50 ms of either; see journal/decisions/sealed-media.md.
  */
 const MAX_MEDIA_DELAY_MS = 40;
 
@@ -97,7 +98,7 @@ export class Round {
       mediaDisplay.then((displayedAtMs = Infinity) => {
         if (displayedAtMs < this.#latestDisplayAtMs) this.#startStopwatch(displayedAtMs);
       });
-    } else if (document.hidden) {
+    } else if (!expectsAnimationFrame()) {
       this.#startStopwatch(writtenAtMs);
     } else {
       // A frame's timestamp is its vsync time, which does not hold if a script delayed the frame past the next vsync.

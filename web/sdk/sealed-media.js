@@ -11,6 +11,7 @@ export const MAX_FILE_BYTES = 4 * 1024 * 1024;
 const CONTENT_TYPE_PATTERN = /^(image|audio)\/[a-z0-9.-]{1,64}$/;
 
 export function checkSecureContext() {
+  if (!globalThis.crypto) throw new Error('sealed media needs Web Crypto, which this platform lacks');
   if (!crypto.subtle) throw new Error('sealed media needs a secure context: open this page over https:');
 }
 

@@ -137,7 +137,9 @@ export function isSpectatorToken(token) {
 function readClaims(token) {
   try {
     const payload = atob(token.split('.')[1].replace(/-/g, '+').replace(/_/g, '/'));
-    return JSON.parse(new TextDecoder().decode(Uint8Array.from(payload, (byte) => byte.charCodeAt(0)))) ?? undefined;
+    // Decodes UTF-8 without TextDecoder, which React Native can lack.
+    const escapedBytes = Array.from(payload, (byte) => `%${byte.charCodeAt(0).toString(16).padStart(2, '0')}`);
+    return JSON.parse(decodeURIComponent(escapedBytes.join(''))) ?? undefined;
   } catch {
     return undefined; // The server reports a malformed token.
   }

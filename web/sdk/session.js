@@ -1,6 +1,7 @@
 import { ConnectionPool } from './connection-pool.js';
 import { MediaPresenter } from './media-presenter.js';
 import { Outbox } from './outbox.js';
+import { generateSessionId, isPageHidden } from './platform.js';
 import { listEarlierDeliveries, PromptCheckpoint } from './prompt-checkpoint.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
@@ -36,15 +37,17 @@ import { isLastSessionActive, isSpectatorToken, mayHaveSeat, recordSessionStart,
  * @property {PassEvent} pass
  * @property {Messages.Receipt} receipt
  * @property {Messages.Refusal} refusal
+ * @property {Messages.Recap} recap A question from before this session. Its prompt or ruling follows, unless that is withheld.
  * @property {Messages.Ruling} ruling
  * @property {Messages.JudgedOutcome} judgement
+ * @property {Messages.Standings} standings
+ * @property {Messages.HostMessage} message The host's latest JSON value. `null` clears it.
  * @property {Messages.ProtocolError} error
  */
 
 /** The protocol state that belongs to one `session_id`. */
 export class Session {
-  // crypto.randomUUID() is unavailable on http: origins other than localhost.
-  #sessionId = Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) => word.toString(36)).join('-');
+  #sessionId = generateSessionId();
   #outbox = new Outbox((answer) => this.#pool.send(answer));
   #emitEvent;
   #media;
@@ -61,10 +64,15 @@ export class Session {
   /** @type {RoundSummary | undefined} */
   summary;
   #lastRuledQuestion = 0;
+  #messageRevision = 0;
   /** The earliest question whose ruling concerns this session, or 0 before any prompt or ruling. */
   #firstQuestion = 0;
   /** @type {Map<number, number>} The highest `judgement_count` of each judged question. */
   #judgementCounts = new Map();
+  /** @type {Messages.Standings | undefined} */
+  standings;
+  /** @type {Map<string | undefined, Messages.Standings>} By `show_id`. */
+  #lastStandings = new Map();
   /** @type {Set<string>} Never pruned, because a stalled connection can deliver frames of any age. */
   #emittedEventKeys = new Set();
 
@@ -80,13 +88,19 @@ export class Session {
       (message) => this.#pool.send(message),
     );
     const hasLaterStart = recordSessionStart(getToken(), this.#sessionId);
-    this.#isBehindNewerTab = () => document.hidden && hasLaterStart() && isLastSessionActive(getToken());
+    this.#isBehindNewerTab = () => isPageHidden() && hasLaterStart() && isLastSessionActive(getToken());
     if (!isSpectatorToken(getToken())) this.#checkpoint = new PromptCheckpoint(this.#sessionId, hasLaterStart);
     this.#pool = new ConnectionPool(
       endpoints,
       standby,
       {
-        createJoin: () => ({ type: 'join', token: getToken(), session_id: this.#sessionId, explicit_leave: true }),
+        createJoin: () => ({
+          type: 'join',
+          token: getToken(),
+          session_id: this.#sessionId,
+          explicit_leave: true,
+          accepts_timeouts: true,
+        }),
         isReplaced: () => this.#store?.isReplaced() ?? hasLaterStart(),
         isSettled: () => this.#outbox.isEmpty() && (this.round?.question ?? 0) <= this.#lastRuledQuestion,
         onMessage: (message, connection) => this.#handleMessage(message, connection),
@@ -142,11 +156,19 @@ export class Session {
       case 'media':
         this.#media.preloadFiles(message);
         break;
+      case 'message':
+        if (message.revision <= this.#messageRevision) break;
+        this.#messageRevision = message.revision;
+        this.#emitEvent('message', message);
+        break;
       case 'recap':
         this.#handleRecap(message);
         break;
       case 'outcome':
         this.#handleJudgement(message);
+        break;
+      case 'standings':
+        this.#handleStandings(message);
         break;
       case 'cutoff':
         if (this.#findRound(message.question)?.lowerCutoff(message.cutoff_us)) this.#emitEvent('cutoff', message);
@@ -197,9 +219,11 @@ export class Session {
 
   /** @param {Messages.Recap} recap */
   #handleRecap(recap) {
+    const isNew = recap.question > (this.summary?.question ?? 0);
     this.summary = updateSummary(this.summary, recap);
     const submission = this.#store?.loadRound()?.submission;
     if (submission && !this.round) this.summary = updateSummary(this.summary, submission);
+    if (isNew) this.#emitEvent('recap', recap);
   }
 
   /** @param {Messages.JudgedOutcome} judgement */
@@ -207,6 +231,15 @@ export class Session {
     if (judgement.judgement_count <= (this.#judgementCounts.get(judgement.question) ?? 0)) return;
     this.#judgementCounts.set(judgement.question, judgement.judgement_count);
     this.#emitEvent('judgement', judgement);
+  }
+
+  /** @param {Messages.Standings} standings */
+  #handleStandings(standings) {
+    const last = this.#lastStandings.get(standings.show_id);
+    if (last && (standings.question - last.question || standings.judgement_count - last.judgement_count) <= 0) return;
+    this.#lastStandings.set(standings.show_id, standings);
+    this.standings = standings;
+    this.#emitEvent('standings', standings);
   }
 
   /**

@@ -76,7 +76,9 @@ export class Standby {
       this.recordClose(connection);
       this.#handleLoss(connection);
     }
-    if (!this.#connection && performance.now() >= this.#nextDialAtMs) this.#dialNextUrl(main);
+    if (!this.#connection && performance.now() >= this.#nextDialAtMs && main.takeStandbyPermit()) {
+      this.#dialNextUrl(main);
+    }
   }
 
   /**

@@ -39,7 +39,7 @@ export function checkInputTime(timeStamp) {
 /** @param {string} choice */
 export function checkChoice(choice) {
   if (typeof choice !== 'string') throw new TypeError(`choice must be a string, but its type is ${typeof choice}`);
-  if (/\p{Surrogate}/u.test(choice)) throw new RangeError('choice must not contain an unpaired surrogate');
+  if (/[\ud800-\udfff]/u.test(choice)) throw new RangeError('choice must not contain an unpaired surrogate');
   const byteCount = new TextEncoder().encode(choice).length;
   if (byteCount > MAX_CHOICE_BYTES) {
     throw new RangeError(`choice must be at most ${MAX_CHOICE_BYTES} bytes of UTF-8, but has ${byteCount}`);

@@ -8,6 +8,8 @@ import { getContenders } from './rulings.js';
 const VERIFIED_TOLERANCE_MS = 50;
 /** A page script that understates by this much beyond its margin is refused or flagged. */
 const FLAGGED_UNDERSTATEMENT_MS = 100;
+/** The pings of a younger connection explain at most 60 ms of a round trip; see docs/fairness.md. */
+const MIN_MEASURED_AGE_MS = 3000;
 
 /** Returns each winner with the reaction that it had to beat. @param {Model} model */
 function getWins(model) {
@@ -96,8 +98,7 @@ export const FLAG_CHECKS = [
         const collectedMs = round.body.close_after ? winner.entry.reaction_us / 1000 + MAX_COLLECTION_MS : Infinity;
         const excessMs = getMaxRoundTripMs(winner) - Math.min(runnerUpMs, collectedMs);
         if (excessMs <= VERIFIED_TOLERANCE_MS) expect(round.ruling.winner_verified, describeViolation);
-        // Only a ping before the question explains a round trip.
-        if (plan?.profile !== 'steady_slow' || getConnectionAgeMs(winner) < plan.downlinkMs + plan.uplinkMs) continue;
+        if (plan?.profile !== 'steady_slow' || getConnectionAgeMs(winner) < MIN_MEASURED_AGE_MS) continue;
         const unexplainedMs = getMaxRoundTripMs(winner) - plan.reactionUs / 1000 - plan.downlinkMs - plan.uplinkMs;
         if (unexplainedMs <= VERIFIED_TOLERANCE_MS) expect(!isFlagged(winner), describeViolation);
       }

@@ -29,8 +29,16 @@ const CHECKS = [
 
 /** @param {import('../history.js').HistoryEvent[]} events @returns {import('../main.js').Result[]} */
 export function checkHistory(events) {
-  const model = new Model(events);
-  return CHECKS.map(({ name, subject, run }) => {
+  return runChecks(CHECKS, new Model(events));
+}
+
+/**
+ * @template T
+ * @param {{name: string, subject: string, run(model: T, expect: import('./model.js').Expect): void | string}[]} checks
+ * @param {T} model @returns {import('../main.js').Result[]}
+ */
+export function runChecks(checks, model) {
+  return checks.map(({ name, subject, run }) => {
     let passCount = 0;
     /** @type {string[]} */
     const violations = [];

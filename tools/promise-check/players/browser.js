@@ -106,6 +106,23 @@ class TabSocket extends DelayedSocket {
   }
 }
 
+/**
+ * The SDK ignores a frame's timestamp if its own clock read is over 17 ms later. A preemption of this process would then shorten
+ * a planned reaction, so that read returns the timestamp.
+ * @param {FrameRequestCallback} callback
+ */
+function runAnimationFrame(callback) {
+  const frameAtMs = performance.now();
+  const restoreClock = () => Reflect.deleteProperty(performance, 'now');
+  getCurrentTab().frameAtMs = frameAtMs;
+  performance.now = () => {
+    restoreClock();
+    return frameAtMs;
+  };
+  callback(frameAtMs);
+  restoreClock();
+}
+
 Object.defineProperty(globalThis, 'localStorage', { get: () => getCurrentTab().storage });
 Object.assign(globalThis, {
   WebSocket: TabSocket,
@@ -122,7 +139,7 @@ Object.assign(globalThis, {
   },
   document: { hidden: false },
   requestAnimationFrame: (/** @type {FrameRequestCallback} */ callback) =>
-    queueMicrotask(() => callback((getCurrentTab().frameAtMs = performance.now()))),
+    queueMicrotask(() => runAnimationFrame(callback)),
   fetch: (/** @type {string} */ url, /** @type {RequestInit | undefined} */ options) =>
     tabContext.getStore()?.fetchStatus(new URL(url), options?.signal ?? undefined) ?? fetchWithoutDelay(url, options),
 });

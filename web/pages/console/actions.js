@@ -1,8 +1,8 @@
 import { createElement, getElement, setText } from '../shared/dom.js';
 import { describeError, isTransientError } from './error-text.js';
 
-/** @type {Set<HTMLElement>} The alerts that report an outage. */
-const transientAlerts = new Set();
+/** @type {Map<HTMLElement, unknown>} The errors that report an outage, by their alert. */
+const transientErrors = new Map();
 
 /**
  * @param {unknown} error `undefined` hides the alert.
@@ -10,17 +10,27 @@ const transientAlerts = new Set();
  */
 export function showError(error, alert = getElement('error')) {
   setText(alert, error === undefined ? '' : describeError(error));
-  if (isTransientError(error)) transientAlerts.add(alert);
-  else transientAlerts.delete(alert);
-}
-
-export function clearTransientErrors() {
-  for (const alert of transientAlerts) showError(undefined, alert);
+  if (isTransientError(error)) transientErrors.set(alert, error);
+  else transientErrors.delete(alert);
 }
 
 /**
- * Runs `action` when `element` is submitted or clicked, except while its previous run is pending. A form's own alert,
- * or else the page's, shows its error.
+ * Runs `refresh`, and on success hides the transient errors from before its start. A later error stays, because the
+ * responses to `refresh` may predate it.
+ * @param {() => Promise<void>} refresh
+ */
+export async function clearTransientErrorsAfter(refresh) {
+  const earlierErrors = [...transientErrors];
+  await refresh();
+  for (const [alert, error] of earlierErrors) {
+    if (transientErrors.get(alert) === error) showError(undefined, alert);
+  }
+}
+
+/**
+ * Runs `action` when `element` is submitted or clicked, except while its previous run is pending. Meanwhile its button
+ * has `aria-disabled`, which preserves the focus, unlike `disabled`. A form's own alert, or else the page's, shows its
+ * error.
  * @param {HTMLElement} element
  * @param {() => unknown} action
  */
@@ -32,12 +42,15 @@ export function addAction(element, action) {
     event.preventDefault();
     if (isPending) return;
     isPending = true;
+    const button = event instanceof SubmitEvent ? event.submitter : element;
+    button?.setAttribute('aria-disabled', 'true');
     showError(undefined, alert);
     try {
       await action();
     } catch (error) {
       showError(error, alert);
     }
+    button?.removeAttribute('aria-disabled');
     isPending = false;
   });
 }

@@ -1,3 +1,4 @@
+import { HostApiError } from '../../host-client/errors.js';
 import { HostClient } from '../../host-client/host-client.js';
 /** @import { ClusterStatus } from '../../host-client/index.js' */
 
@@ -58,12 +59,15 @@ export class ClusterConnection {
   }
 
   /**
-   * Rejects if the server does not accept `apiKey`.
+   * Rejects if the server does not accept `apiKey`. A key without the scope `metrics` learns no addresses for failover.
    * @param {string} apiKey
    */
   static async open(apiKey) {
     const connection = new ClusterConnection(apiKey);
-    await connection.readStatus();
+    await connection.readStatus().catch((error) => {
+      if (!(error instanceof HostApiError && error.code === 'missing_scope')) throw error;
+      connection.statusReadAtMs = Infinity; // The status never needs a refresh.
+    });
     return connection;
   }
 

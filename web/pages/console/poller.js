@@ -1,5 +1,5 @@
 import { createElement, getElement, updateChildren } from '../shared/dom.js';
-import { clearTransientErrors } from './actions.js';
+import { clearTransientErrorsAfter } from './actions.js';
 import { PAGE_BASE_URL } from './cluster-connection.js';
 import { describeError, isTransientError } from './error-text.js';
 import { updateNavigationLinks } from './navigation.js';
@@ -56,9 +56,8 @@ export class Poller {
     this.#lastRefresh = this.#lastRefresh.then(async () => {
       this.#pendingSinceMs ??= performance.now();
       try {
-        await this.#refreshView();
+        await clearTransientErrorsAfter(this.#refreshView);
         [this.#pendingSinceMs, this.#error, this.#isStale] = [undefined, undefined, false];
-        clearTransientErrors();
       } catch (error) {
         this.#error = error;
       }

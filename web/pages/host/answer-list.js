@@ -1,8 +1,9 @@
 import { addAction, createActionButton } from '../console/actions.js';
 import { createBadge, createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
 import { formatDuration } from '../shared/format.js';
+import { awaitsGrading } from './answer-key.js';
 import { createChart, findWinnerByArrival } from './chart.js';
-import { describeMissingRank, isAccepted, listFlags } from './evidence-text.js';
+import { describeMissingRank, isAccepted, isDisqualified, listFlags } from './evidence-text.js';
 import { reviewAnswer } from './judgements.js';
 import { readListStart } from './paging.js';
 import { describeFlag, TIE_EXPLANATION } from './result-text.js';
@@ -11,7 +12,7 @@ import { describeFlag, TIE_EXPLANATION } from './result-text.js';
 
 const PAGE_SIZE = 100;
 const MAX_CHARTED_RANK = 8;
-/** A late answer adds to the evidence after the ruling. */
+/** A late answer that would not have won adds to the evidence, but does not change the outcome. */
 const MAX_CACHE_AGE_MS = 10_000;
 
 /** Every player's outcome in a ruled question: a chart of the fastest and the winner, and a list of the others. */
@@ -49,7 +50,7 @@ export class AnswerList {
     }
     this.#selection = state && { state, isFinal: room.closed };
     if (!state?.outcome) return;
-    const cacheKey = `${state.outcome.judgements.length}:${this.#maxAnswerCount}:${room.closed}`;
+    const cacheKey = JSON.stringify([state.outcome, this.#maxAnswerCount, room.closed]);
     if (cacheKey === this.#displayed.cacheKey && performance.now() - this.#displayed.atMs < MAX_CACHE_AGE_MS) return;
 
     const { client, roomId } = this.#context;
@@ -118,7 +119,7 @@ export class AnswerList {
 
   /** @param {string} playerId */
   async #reviewAnswer(playerId) {
-    if (this.#selection) await reviewAnswer(this.#context, playerId, this.#selection);
+    if (this.#selection) await reviewAnswer(this.#context, this.#selection.state.question, playerId);
   }
 }
 
@@ -129,9 +130,8 @@ export class AnswerList {
  */
 function createAnswerLabel(answer, state, isTied) {
   const { player_id: playerId, rank, correct, evidence } = answer;
-  const isDisqualified = state.outcome?.judgements.some((judgement) => judgement.player_id === playerId);
   const choice = createElement('small', {}, createUserText(evidence.choice ?? ''));
-  if (typeof correct === 'boolean') {
+  if (typeof correct === 'boolean' && !awaitsGrading(state)) {
     choice.dataset.severity = correct ? 'success' : 'failure';
     choice.prepend(
       createElement('span', { role: 'img', 'aria-label': correct ? 'correct' : 'wrong' }, correct ? '✓ ' : '✗ '),
@@ -142,7 +142,7 @@ function createAnswerLabel(answer, state, isTied) {
     { class: 'answer-description' },
     createElement('strong', {}, rank ? `${rank}. ` : '', createUserText(playerId)),
     choice.textContent ? choice : '',
-    isDisqualified ? createBadge('disqualified', 'failure') : '',
+    isDisqualified(playerId, state) ? createBadge('disqualified', 'failure') : '',
     answer.status === 'refused' ? createBadge('refused', 'failure') : '',
     listFlags(answer, state).length > 0 ? createBadge('flagged', 'warning') : '',
     isTied ? createBadge('tie') : '',

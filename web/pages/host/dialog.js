@@ -6,13 +6,16 @@ import { createElement } from '../shared/dom.js';
  * error and the user's input.
  * @param {string} title
  * @param {(Node | string)[]} content Each string becomes a paragraph.
- * @param {{label: string, dismissLabel?: string, action?: () => Promise<unknown>}} [confirmation]
+ * @param {{label: string | HTMLButtonElement, dismissLabel?: string, action?: () => Promise<unknown>}} [confirmation]
+ *   `label` is the text of the confirming button, or the button itself.
  * @returns {Promise<boolean>} Whether the user confirmed, and the action succeeded.
  */
 export function showDialog(title, content, confirmation) {
   const dismissLabel = confirmation ? (confirmation.dismissLabel ?? 'Cancel') : 'Close';
   const closeButton = createElement('button', { type: 'button' }, dismissLabel);
-  const confirmButton = confirmation ? createElement('button', { class: 'primary' }, confirmation.label) : '';
+  const label = confirmation?.label;
+  const confirmButton =
+    typeof label === 'string' ? createElement('button', { class: 'primary' }, label) : (label ?? '');
   const form = createElement(
     'form',
     { class: 'card' },

@@ -1,6 +1,7 @@
 // Explains one player's evidence. What happened during a question follows from the evidence alone, never from the current
 // winner, whom a judgement can change. The API's enumerations are open sets.
 import { formatCount, formatDuration } from '../shared/format.js';
+import { getAnswerKey } from './answer-key.js';
 import { describeFlag, describeEarlyClose } from './result-text.js';
 /** @import { PlayerAnswer, QuestionState } from '../../host-client/index.js' */
 
@@ -56,7 +57,7 @@ export function describeEvidence(answer, state) {
       : `${describeMissingRank(answer, state)}.`,
     ...describeStanding(answer.player_id, state),
     ...(hasUnexplainedLateAnswer ? ['An answer still arrived, after the question had closed.'] : []),
-    ...(observed ? describeObservedAnswer(observed, state.body?.correct_choices) : []),
+    ...(observed ? describeObservedAnswer(observed, gradeChoice(answer.player_id, observed.choice, state)) : []),
     ...listFlags(answer, state).map(describeFlag),
     ...describeClosing(evidence, state),
   ];
@@ -78,6 +79,29 @@ export function listFlags({ player_id: playerId, evidence }, { outcome }) {
  */
 export function isAccepted({ status }) {
   return status === 'ranked' || status === 'unranked';
+}
+
+/**
+ * @param {string} playerId
+ * @param {QuestionState} state
+ */
+export function isDisqualified(playerId, { outcome }) {
+  return Boolean(
+    outcome?.judgements.some(({ kind, player_id }) => kind === 'disqualification' && player_id === playerId),
+  );
+}
+
+/**
+ * The evidence has no grade, and only `exact` grading can be repeated here.
+ * @param {string} playerId
+ * @param {string | null | undefined} choice
+ * @param {QuestionState} state
+ */
+function gradeChoice(playerId, choice, state) {
+  const { grading, correctChoices, correctPlayers, incorrectPlayers } = getAnswerKey(state);
+  const isOverridden = [...correctPlayers, ...incorrectPlayers].includes(playerId);
+  if (grading !== 'exact' || correctChoices.length === 0 || isOverridden) return undefined;
+  return typeof choice === 'string' && correctChoices.includes(choice);
 }
 
 /** @param {string} reason */
@@ -134,15 +158,15 @@ function describeClosing(evidence, state) {
 
 /**
  * @param {Record<string, any>} answer
- * @param {string[] | undefined} correctChoices
+ * @param {boolean | undefined} isCorrect
  */
-function describeObservedAnswer(answer, correctChoices) {
+function describeObservedAnswer(answer, isCorrect) {
   const { reaction_us: reactionUs, round_trip_us: roundTripUs, usual_round_trip_us: usualUs, choice } = answer;
   const sentences = [`The device reported a press ${formatDuration(reactionUs)} after it showed the question.`];
   if (typeof choice === 'string') {
-    const verdict = correctChoices?.includes(choice) ? ', which is correct' : ', which is wrong';
-    sentences.push(`The choice was “${choice}”${correctChoices?.length ? verdict : ''}.`);
-  } else if (correctChoices?.length) {
+    const verdict = isCorrect ? ', which is correct' : ', which is wrong';
+    sentences.push(`The choice was “${choice}”${typeof isCorrect === 'boolean' ? verdict : ''}.`);
+  } else if (isCorrect === false) {
     sentences.push('The answer named no choice, which counts as wrong.');
   }
   if (typeof roundTripUs === 'number') {

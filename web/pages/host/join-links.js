@@ -1,5 +1,6 @@
 import { createActionButton } from '../console/actions.js';
-import { createElement, createSvgElement } from '../shared/dom.js';
+import { createElement } from '../shared/dom.js';
+import { createQrCode } from '../shared/qr-code.js';
 /** @import { ClusterConnection } from '../console/cluster-connection.js' */
 
 /** @typedef {{url: string, qrRows: string[]}} JoinLink */
@@ -14,6 +15,8 @@ export class JoinLinks {
   #roomId;
   /** @type {Map<string, JoinLink & {createdAtEpochMs: number}>} */
   #linksByPlayerId = new Map();
+  /** @type {JoinLink | undefined} */
+  #codeLink;
 
   /**
    * @param {ClusterConnection} connection
@@ -48,6 +51,18 @@ export class JoinLinks {
     return this.#issueLink(SPECTATOR_ID, 'spectator');
   }
 
+  /** @param {string} code The room's join code. */
+  async getCodeLink(code) {
+    const url = `${this.#connection.liveUrl}/play#${new URLSearchParams({ code })}`;
+    if (this.#codeLink?.url !== url) this.#codeLink = await this.#createLink(url);
+    return this.#codeLink;
+  }
+
+  /** @param {string} url */
+  async #createLink(url) {
+    return { url, qrRows: (await this.#connection.client.createQrCode(url)).rows };
+  }
+
   /**
    * @param {string} playerId
    * @param {'player' | 'spectator'} role
@@ -58,8 +73,7 @@ export class JoinLinks {
     const [{ token }] = await client.createTokens(this.#roomId, [playerId], { role });
     if (client.url !== this.#connection.liveUrl) await this.#connection.updateLiveUrl();
     // A fragment is not sent in requests, so the token stays out of access logs.
-    const url = `${this.#connection.liveUrl}/play#${new URLSearchParams({ token })}`;
-    return { url, qrRows: (await client.createQrCode(url)).rows };
+    return this.#createLink(`${this.#connection.liveUrl}/play#${new URLSearchParams({ token })}`);
   }
 }
 
@@ -79,21 +93,6 @@ export function createLinkElement({ url, qrRows }, owner) {
     { class: 'join-link' },
     createQrCode(qrRows, `QR code for ${owner}`),
     createElement('div', { class: 'field-row' }, createCopyControl(url), anchor),
-  );
-}
-
-/**
- * @param {string[]} rows `1` is a dark module.
- * @param {string} label
- */
-function createQrCode(rows, label) {
-  const rectangles = rows.flatMap((row, rowIndex) =>
-    [...row.matchAll(/1+/g)].map((run) => `M${run.index} ${rowIndex}h${run[0].length}v1H${run.index}z`),
-  );
-  return createSvgElement(
-    'svg',
-    { viewBox: `0 0 ${rows.length} ${rows.length}`, role: 'img', 'aria-label': label },
-    createSvgElement('path', { d: rectangles.join('') }),
   );
 }
 

@@ -1,8 +1,8 @@
-import { createElement } from '../shared/dom.js';
+import { createElement, updateChildren } from '../shared/dom.js';
 import { showDialog } from './dialog.js';
-import { describeEvidence } from './evidence-text.js';
+import { describeEvidence, isDisqualified } from './evidence-text.js';
 import { parseText } from './text-input.js';
-/** @import { QuestionState } from '../../host-client/index.js' */
+/** @import { Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
 const MAX_REASON_BYTES = 500;
@@ -23,28 +23,41 @@ export async function voidQuestion({ client, roomId, refreshView, selectQuestion
 }
 
 /**
- * Shows what the server observed of one player, and offers to disqualify them.
+ * Shows what the server observed of one player, and offers to disqualify them. The dialog follows later judgements.
  * @param {RoomContext} context
+ * @param {number} question A ruled question.
  * @param {string} playerId
- * @param {{state: QuestionState, isFinal: boolean}} selection A ruled question; `isFinal` if its room is closed.
  */
-export async function reviewAnswer({ client, roomId, refreshView, selectQuestion }, playerId, { state, isFinal }) {
-  const report = { ...(await client.getAnswer(roomId, state.question, playerId)), player_id: playerId };
-  const sentences = describeEvidence(report, state).map((sentence) => createElement('li', {}, sentence));
-  const isJudged = state.outcome?.voided || state.outcome?.judgements.some(({ player_id }) => player_id === playerId);
-  const canDisqualify = !isJudged && !isFinal;
-  const title = `${playerId}, question ${state.question}`;
-  const content = [createElement('ul', { class: 'bullets' }, ...sentences)];
-  const confirmation = canDisqualify ? { label: 'Disqualify…', dismissLabel: 'Close' } : undefined;
-  if (!(await showDialog(title, content, confirmation))) return;
+export async function reviewAnswer(context, question, playerId) {
+  const { client, roomId, refreshView, selectQuestion } = context;
+  const list = createElement('ul', { class: 'bullets' });
+  const button = createElement('button', { class: 'primary' }, 'Disqualify…');
+
+  /** @param {Room} room */
+  async function showEvidence({ closed }) {
+    const [state, report] = await Promise.all([
+      client.getQuestion(roomId, question),
+      client.getAnswer(roomId, question, playerId),
+    ]);
+    const sentences = describeEvidence({ ...report, player_id: playerId }, state);
+    updateChildren(
+      list,
+      sentences.map((sentence) => createElement('li', {}, sentence)),
+    );
+    button.hidden = Boolean(closed || state.outcome?.voided) || isDisqualified(playerId, state);
+  }
+
+  const confirmation = { label: button, dismissLabel: 'Close' };
+  const showReview = () => showDialog(`${playerId}, question ${question}`, [list], confirmation);
+  if (!(await context.refreshDuring(showEvidence, showReview))) return;
   const isConfirmed = await confirmJudgement(
     'Disqualify',
-    `${playerId} from question ${state.question}`,
-    `If they won question ${state.question}, the next fastest correct answer wins it, if there is one.`,
-    (reason) => client.disqualifyPlayer(roomId, state.question, playerId, reason),
+    `${playerId} from question ${question}`,
+    `If they won question ${question}, the next fastest correct answer wins it, if there is one.`,
+    (reason) => client.disqualifyPlayer(roomId, question, playerId, reason),
   );
   await refreshView();
-  if (isConfirmed) await selectQuestion(state.question);
+  if (isConfirmed) await selectQuestion(question);
 }
 
 /**
@@ -54,14 +67,19 @@ export async function reviewAnswer({ client, roomId, refreshView, selectQuestion
  * @param {(reason: string) => Promise<unknown>} submitJudgement
  */
 function confirmJudgement(verb, subject, effect, submitJudgement) {
-  const input = createElement('input', { required: '', dir: 'auto' });
+  const reason = createReasonField('');
+  return showDialog(`${verb} ${subject}?`, [`${effect} You cannot undo this.`, reason.element], {
+    label: verb,
+    action: () => submitJudgement(reason.getValue()),
+  });
+}
+
+/** @param {string} value */
+export function createReasonField(value) {
+  const input = createElement('input', { required: '', dir: 'auto', value });
   const hint = createElement('small', {}, 'Kept with the result. Players do not see it.');
-  return showDialog(
-    `${verb} ${subject}?`,
-    [`${effect} You cannot undo this.`, createElement('label', {}, 'Reason', input, hint)],
-    {
-      label: verb,
-      action: () => submitJudgement(parseText('The reason', input.value, MAX_REASON_BYTES)),
-    },
-  );
+  return {
+    element: createElement('label', {}, 'Reason', input, hint),
+    getValue: () => parseText('The reason', input.value, MAX_REASON_BYTES),
+  };
 }

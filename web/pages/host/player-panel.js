@@ -1,12 +1,11 @@
 import { HostApiError } from '../../host-client/errors.js';
 import { addAction, createActionButton } from '../console/actions.js';
 import { isLoopbackUrl } from '../console/cluster-connection.js';
-import { describeError, isOutcomeUnknown } from '../console/error-text.js';
-import { createBadge, createElement, createUserText, getElement, setText, updateChildren } from '../shared/dom.js';
+import { createBadge, createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
 import { showDialog } from './dialog.js';
+import { InviteForm } from './invite-form.js';
 import { createLinkElement } from './join-links.js';
 import { readListStart } from './paging.js';
-import { parsePlayerName } from './text-input.js';
 /** @import { PlayerState, Room } from '../../host-client/index.js' */
 /** @import { Severity } from '../shared/dom.js' */
 /** @import { JoinLink, JoinLinks } from './join-links.js' */
@@ -29,8 +28,6 @@ const PRESENCE_BADGES = {
 export class PlayerPanel {
   #context;
   #joinLinks;
-  #nameInput = /** @type {HTMLInputElement} */ (getElement('player-name'));
-  #inviteAlert = getElement('invite-error');
   #invitationList = getElement('invitations');
   #playerList = getElement('players');
   #moreButton = getElement('more-players');
@@ -38,8 +35,8 @@ export class PlayerPanel {
   /** @type {PlayerState[]} */
   #players = [];
   #canIssueLinks = true;
-  /** Invitations run in order, so that each duplicate check sees the previous name. */
-  #lastInvitation = Promise.resolve();
+  /** @type {Set<string>} The players of `#invitationList`, in its order. */
+  #cardIds = new Set();
 
   /**
    * @param {RoomContext} context
@@ -49,7 +46,7 @@ export class PlayerPanel {
     this.#context = context;
     this.#joinLinks = joinLinks;
     getElement('loopback-note').hidden = !isLoopbackUrl(location.href);
-    addAction(getElement('invite-form'), () => this.#queueInvitation());
+    new InviteForm(context);
     addAction(this.#moreButton, () => {
       this.#maxPlayerCount *= 2;
       return context.refreshView();
@@ -58,7 +55,11 @@ export class PlayerPanel {
 
   /** Returns the listed players, by name. */
   async readPlayers() {
-    const { items, hasMore } = await this.#listPlayers(this.#maxPlayerCount);
+    const { client, roomId } = this.#context;
+    const { items, hasMore } = await readListStart(
+      (options) => client.listPlayers(roomId, options),
+      this.#maxPlayerCount,
+    );
     this.#players = items.sort((left, right) => left.player_id.localeCompare(right.player_id, 'en', { numeric: true }));
     this.#moreButton.hidden = !hasMore;
     return this.#players;
@@ -70,27 +71,36 @@ export class PlayerPanel {
       .filter((player) => player.presence === 'invited' && !room.closed && this.#canIssueLinks)
       .slice(0, MAX_QR_CODE_COUNT)
       .map((player) => player.player_id);
-    this.#showLists(invitedIds);
     const missingIds = invitedIds.filter((playerId) => !this.#joinLinks.findPlayerLink(playerId));
-    if (missingIds.length === 0) return;
     try {
       await Promise.all(missingIds.map((playerId) => this.#joinLinks.issuePlayerLink(playerId)));
     } catch (error) {
-      if (!(error instanceof HostApiError && ['read_only_key', 'room_read_only'].includes(error.code))) throw error;
+      if (!(error instanceof HostApiError && ['read_only_key', 'missing_scope', 'room_read_only'].includes(error.code)))
+        throw error;
       this.#canIssueLinks = false;
     }
-    this.#showLists(invitedIds);
+    this.#showLists(this.#canIssueLinks ? invitedIds : []);
   }
 
-  /** @param {string[]} invitedIds */
+  /**
+   * A card keeps its position after its player has joined, so that no code moves while somebody scans it.
+   * @param {string[]} invitedIds
+   */
   #showLists(invitedIds) {
-    const [invitations, others] = /** @type {Element[][]} */ ([[], []]);
-    for (const player of this.#players) {
-      const link = invitedIds.includes(player.player_id) ? this.#joinLinks.findPlayerLink(player.player_id) : undefined;
-      (link ? invitations : others).push(this.#createPlayerItem(player, link));
-    }
-    updateChildren(this.#invitationList, invitations);
-    updateChildren(this.#playerList, others);
+    const playersById = new Map(this.#players.map((player) => [player.player_id, player]));
+    if (!invitedIds.some((playerId) => this.#cardIds.has(playerId))) this.#cardIds.clear();
+    for (const playerId of invitedIds) this.#cardIds.add(playerId);
+    const cards = [...this.#cardIds].flatMap((playerId) => {
+      const player = playersById.get(playerId);
+      const link = invitedIds.includes(playerId) ? this.#joinLinks.findPlayerLink(playerId) : undefined;
+      return player ? [this.#createPlayerItem(player, link)] : [];
+    });
+    const others = this.#players.filter((player) => !this.#cardIds.has(player.player_id));
+    updateChildren(this.#invitationList, cards);
+    updateChildren(
+      this.#playerList,
+      others.map((player) => this.#createPlayerItem(player, undefined)),
+    );
   }
 
   /**
@@ -118,38 +128,6 @@ export class PlayerPanel {
       link ? createLinkElement(link, playerId) : '',
       createElement('div', { class: 'player-state' }, createBadge(label, severity), ...buttons),
     );
-  }
-
-  /** Clears the field at once, so that the host can type the next name while the requests run. */
-  #queueInvitation() {
-    const name = parsePlayerName(
-      this.#nameInput.value,
-      this.#players.map((player) => player.player_id),
-    );
-    this.#nameInput.value = '';
-    this.#nameInput.focus();
-    this.#lastInvitation = this.#lastInvitation.then(() => this.#invitePlayer(name));
-  }
-
-  /**
-   * Never rejects.
-   * @param {string} name
-   */
-  async #invitePlayer(name) {
-    try {
-      // The displayed list can be partial, or older than another host's invitation.
-      const { items } = await this.#listPlayers(Infinity);
-      await this.#joinLinks.issuePlayerLink(
-        parsePlayerName(
-          name,
-          items.map((player) => player.player_id),
-        ),
-      );
-      this.#context.refreshView();
-    } catch (error) {
-      const result = isOutcomeUnknown(error) ? 'is invited only if listed below' : 'was not invited';
-      setText(this.#inviteAlert, `${this.#inviteAlert.textContent}“${name}” ${result}. ${describeError(error)}\n`);
-    }
   }
 
   /** @param {string} playerId */
@@ -182,10 +160,5 @@ export class PlayerPanel {
             : client.removePlayer(roomId, playerId),
       },
     );
-  }
-
-  /** @param {number} maxPlayerCount */
-  #listPlayers(maxPlayerCount) {
-    return readListStart((options) => this.#context.client.listPlayers(this.#context.roomId, options), maxPlayerCount);
   }
 }

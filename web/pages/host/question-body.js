@@ -1,22 +1,40 @@
-import { parseChoices, revealsCorrectChoices } from './choice-list.js';
-import { normalizeText } from './text-input.js';
+import { normalizeText, parseText, splitLines } from './text-input.js';
+/** @import { Choice, QuestionDraft } from './question-draft.js' */
 
 const BUZZER_TRAILING_MS = 1000;
-
-/** @typedef {Record<string, string>} QuestionDraft The question form's values by field name. */
+const MAX_CHOICE_BYTES = 128;
 
 /**
- * The `*` marks go to `correct_choices` only, never to `prompt`.
+ * The correct answers go to `correct_choices` only, never to `prompt`.
  * @param {QuestionDraft} draft
- * @throws {RangeError} If a choice is empty or too long to be sent as an answer.
+ * @throws {RangeError} If a choice or an answer is missing, repeated or too long.
  */
 export function createQuestionBody(draft) {
-  const choices = parseChoices(draft.choices);
+  const { kind } = draft;
+  const choices = kind === 'choices' ? parseChoices(draft.choices) : [];
+  const correctChoices =
+    kind === 'choices' ? choices.filter((choice) => choice.isCorrect).map((choice) => choice.text) : listAnswers(draft);
+  const canEndEarly = kind === 'choices' || kind === 'text';
+  const isGraded = kind !== 'choices' || correctChoices.length > 0;
   return {
-    prompt: { text: draft.text.trim(), choices: listTexts(choices) },
+    prompt: {
+      text: draft.text.trim(),
+      choices: omitEmpty(choices.map((choice) => choice.text)),
+      input: { choices: undefined, text: 'text', nearest: 'number', host: 'text' }[kind],
+    },
     answer_window_ms: Math.round(Number(draft.window_s) * 1000),
-    correct_choices: listTexts(choices.filter((choice) => choice.isCorrect)),
-    close_after: draft.mode === 'fastest' ? { answer_count: 1, trailing_ms: BUZZER_TRAILING_MS } : undefined,
+    grading: kind === 'choices' ? undefined : kind,
+    correct_choices: omitEmpty(correctChoices),
+    close_after:
+      canEndEarly && draft.mode === 'fastest' ? { answer_count: 1, trailing_ms: BUZZER_TRAILING_MS } : undefined,
+    points: {
+      win: Number(draft.win_points),
+      // Without an answer key, every buzz would count as correct.
+      correct: isGraded ? Number(draft.correct_points) : 0,
+      speed: Number(draft.speed_points),
+    },
+    reveal: true,
+    publish: draft.publish,
   };
 }
 
@@ -29,31 +47,53 @@ export function listWarnings({ prompt, correct_choices }, connectedPlayerCount) 
   const warnings = [];
   if (normalizeText(prompt.text) === '') warnings.push('The question has no text.');
   if (prompt.choices && !correct_choices) {
-    warnings.push(
-      'No choice is marked as correct, so the fastest answer wins, whatever it is. Put * before the correct one.',
-    );
+    warnings.push('No choice is marked as correct, so the fastest answer wins, whatever it is.');
   }
-  const [correctCount, choiceCount] = [correct_choices?.length ?? 0, prompt.choices?.length ?? 0];
-  if (correctCount > Math.max(1, choiceCount / 2)) {
-    warnings.push(
-      `${correctCount} of the ${choiceCount} choices are marked as correct. Put * only before a correct one.`,
-    );
+  if (prompt.choices?.length === 1) warnings.push('There is only one choice.');
+  else if (prompt.choices && prompt.choices.length === correct_choices?.length) {
+    warnings.push('Every choice is marked as correct.');
   }
-  if (revealsCorrectChoices(prompt.choices ?? [], correct_choices ?? [])) {
-    warnings.push(
-      `A mark or list marker sets the correct choice apart. Players will see: ${prompt.choices?.join(' / ')}`,
-    );
-  }
-  if (prompt.choices?.length === 1) warnings.push('There is only one choice. Put each choice on its own line.');
   if (connectedPlayerCount === 0)
     warnings.push('No player is connected. Whoever joins later cannot answer this question.');
   return warnings;
 }
 
 /**
- * @param {{text: string}[]} choices
- * @returns {string[] | undefined} `undefined` if `choices` is empty.
+ * Returns the distinct lines of `input`.
+ * @param {string} input
+ * @throws {RangeError} If one is too long to be sent as an answer.
  */
-function listTexts(choices) {
-  return choices.length > 0 ? choices.map((choice) => choice.text) : undefined;
+export function parseAnswers(input) {
+  return [...new Set(splitLines(input).map((line) => parseText('An answer', line, MAX_CHOICE_BYTES)))];
+}
+
+/** @param {QuestionDraft} draft A question with a typed answer. */
+function listAnswers({ kind, answers: input }) {
+  if (kind === 'host') return [];
+  const answers = parseAnswers(input);
+  if (answers.length === 0) throw new RangeError('The correct answer is missing.');
+  if (kind === 'nearest' && (answers.length > 1 || !/^[^\p{L}\p{Sc}%]*\p{Nd}$/u.test(answers[0]))) {
+    throw new RangeError(`The correct answer must be one number without a unit, but is “${answers.join(' | ')}”.`);
+  }
+  return answers;
+}
+
+/**
+ * Omits the blank choices that are not marked as correct.
+ * @param {Choice[]} choices
+ */
+function parseChoices(choices) {
+  const texts = new Set();
+  return choices.flatMap(({ text: input, isCorrect }, index) => {
+    if (normalizeText(input) === '' && !isCorrect) return [];
+    const text = parseText(`Choice ${index + 1}`, input, MAX_CHOICE_BYTES);
+    if (texts.has(text)) throw new RangeError(`Choice ${index + 1} repeats “${text}”.`);
+    texts.add(text);
+    return [{ text, isCorrect }];
+  });
+}
+
+/** @param {string[]} texts */
+function omitEmpty(texts) {
+  return texts.length > 0 ? texts : undefined;
 }

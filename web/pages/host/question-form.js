@@ -1,32 +1,38 @@
 import { addAction, showError } from '../console/actions.js';
 import { UnconfirmedWriteError, isOutcomeUnknown } from '../console/error-text.js';
 import { loadTabValue, saveTabValue } from '../console/tab-state.js';
-import { getElement, updateChildren } from '../shared/dom.js';
+import { getElement, setText } from '../shared/dom.js';
 import { parsePrompt } from '../shared/format.js';
-import { createChoiceItem } from './choice-item.js';
-import { parseChoices } from './choice-list.js';
+import { ChoiceFields } from './choice-fields.js';
 import { showDialog } from './dialog.js';
+import { DraftList } from './draft-list.js';
+import { DraftPanel } from './draft-panel.js';
 import { MediaForm } from './media-form.js';
 import { createQuestionBody, listWarnings } from './question-body.js';
+import { DEFAULT_DRAFT, hasSameContent, TYPED_WINDOW_S } from './question-draft.js';
 import { QuestionOpener } from './question-opener.js';
 /** @import { Room } from '../../host-client/index.js' */
-/** @import { QuestionDraft } from './question-body.js' */
+/** @import { QuestionDraft } from './question-draft.js' */
 /** @import { RoomContext } from './room-view.js' */
 
-/** The form for a room's next question. Its draft outlives a reload. */
+/** Edits and opens the selected question of a room's list. An opened question leaves the list. */
 export class QuestionForm {
   #context;
   #onOpened;
   #opener;
-  #draftName;
-  /** Of the tab value with the last question that was compared with the draft. */
+  /** Of the tab value with the last question that was compared with the drafts. */
   #comparedQuestionName;
   #mediaForm;
+  #draftList;
+  #draftPanel;
+  #choiceFields = new ChoiceFields();
   #form = /** @type {HTMLFormElement} */ (getElement('question-form'));
+  #position = getElement('draft-position');
   #openButton = /** @type {HTMLButtonElement} */ (getElement('open-question'));
-  #preview = getElement('choice-preview');
   #alert = getElement('question-error');
-  #defaults = this.#readDraft();
+  /** @type {QuestionDraft | undefined} The draft that the fields hold. */
+  #displayedDraft;
+  #inputCount = 0;
   #connectedPlayerCount = 0;
 
   /**
@@ -39,16 +45,22 @@ export class QuestionForm {
     this.#mediaForm = new MediaForm(context, () => showError(undefined, this.#alert));
     this.#opener = new QuestionOpener(context, ({ question, draft, body }) => {
       saveTabValue(this.#comparedQuestionName, question);
-      this.#clearDraft(draft);
+      showError(undefined, this.#alert);
+      // On a slow link, the host may already have typed the next question over it.
+      this.#draftList.removeDraft((other) => hasSameContent(other, draft));
       this.#mediaForm.clearUsedFile(body.prompt);
     });
-    this.#draftName = `draft:${context.roomId}`;
     this.#comparedQuestionName = `compared:${context.roomId}`;
-    this.#updateDraft(loadTabValue(this.#draftName) ?? {});
-    this.#form.addEventListener('input', () => this.#updateDraft({}));
-    const textField = this.#form.text;
-    textField.addEventListener('focus', () => textField.value === this.#defaults.text && textField.select());
+    this.#draftList = new DraftList(context.roomId, () => this.#showDrafts());
+    this.#draftPanel = new DraftPanel(this.#draftList);
+    this.#showDrafts();
+    this.#form.addEventListener('input', () => this.#saveFields());
+    this.#form.text.addEventListener('focus', () => this.#selectDefaultText());
     addAction(this.#form, () => this.#openQuestion());
+    addAction(getElement('add-draft'), () => {
+      this.#draftList.addBlankDraft();
+      this.#form.text.focus();
+    });
   }
 
   /**
@@ -73,8 +85,7 @@ export class QuestionForm {
     if (after < lastQuestion) {
       for await (const { question, body } of client.listQuestions(roomId, { after: after || undefined })) {
         if (!body || question > lastQuestion || question <= loadComparedQuestion()) continue;
-        const draft = this.#readDraft();
-        if (hasPrompt(draft, body.prompt)) this.#clearDraft(draft);
+        this.#draftList.removeDraft((draft) => hasPrompt(draft, body.prompt));
         this.#mediaForm.clearUsedFile(body.prompt);
       }
     }
@@ -82,7 +93,8 @@ export class QuestionForm {
   }
 
   async #openQuestion() {
-    const draft = this.#readDraft();
+    const draft = this.#draftList.getSelectedDraft();
+    const inputCount = this.#inputCount;
     const body = createQuestionBody(draft);
     Object.assign(body.prompt, { sealed_media: this.#mediaForm.getReference() });
     const question = this.#opener.nextQuestion;
@@ -94,42 +106,45 @@ export class QuestionForm {
     } catch (cause) {
       if (!isOutcomeUnknown(cause)) throw cause;
       throw new UnconfirmedWriteError(
-        `The server did not confirm question ${question}, but it may have opened. If so, this form clears itself. Trying again cannot ask it twice.`,
+        `The server did not confirm question ${question}, but it may have opened. If so, it leaves this form. Trying again cannot ask it twice.`,
         { cause },
       );
     }
     await this.#context.refreshView();
-    const { text, choices } = this.#readDraft();
-    if (text === this.#defaults.text && choices === '') this.#onOpened();
+    if (this.#inputCount === inputCount) this.#onOpened();
   }
 
-  /** @param {QuestionDraft} draft The draft of a question that has opened. */
-  #clearDraft(draft) {
-    showError(undefined, this.#alert);
-    // On a slow link, the host may already be typing the next question.
-    const { text, choices } = this.#readDraft();
-    if (text === draft.text && choices === draft.choices) this.#updateDraft({ text: this.#defaults.text, choices: '' });
-    if (this.#form.text.matches(':focus') && text === draft.text) this.#form.text.select();
-  }
-
-  #readDraft() {
-    return /** @type {QuestionDraft} */ (Object.fromEntries(new FormData(this.#form)));
-  }
-
-  /** @param {QuestionDraft} changes */
-  #updateDraft(changes) {
-    for (const [name, value] of Object.entries(changes)) this.#form[name].value = value;
-    saveTabValue(this.#draftName, this.#readDraft());
-    this.#showPreview();
-  }
-
-  #showPreview() {
-    try {
-      updateChildren(this.#preview, parseChoices(this.#form.choices.value).map(createChoiceItem));
-    } catch (error) {
-      // A line can be invalid while it is being typed. The submission reports one that still is.
-      if (!(error instanceof RangeError)) throw error;
+  #saveFields() {
+    this.#inputCount++;
+    const { kind, window_s } = this.#form;
+    const getDefaultWindow = (/** @type {unknown} */ value) =>
+      value === 'choices' ? DEFAULT_DRAFT.window_s : TYPED_WINDOW_S;
+    const previousKind = this.#displayedDraft?.kind;
+    if (kind.value !== previousKind && window_s.value === getDefaultWindow(previousKind)) {
+      window_s.value = getDefaultWindow(kind.value);
     }
+    const values = Object.fromEntries(new FormData(this.#form));
+    this.#displayedDraft = { ...DEFAULT_DRAFT, ...values, choices: this.#choiceFields.getChoices() };
+    this.#draftList.replaceSelectedDraft(this.#displayedDraft);
+  }
+
+  #showDrafts() {
+    const { drafts, selectedIndex } = this.#draftList;
+    const draft = drafts[selectedIndex];
+    this.#draftPanel.showDrafts();
+    setText(this.#position, drafts.length > 1 ? `${selectedIndex + 1} of ${drafts.length} prepared` : '');
+    this.#form.dataset.kind = draft.kind;
+    if (draft === this.#displayedDraft) return;
+    this.#displayedDraft = draft;
+    const { choices, ...values } = draft;
+    for (const [name, value] of Object.entries(values)) this.#form[name].value = value;
+    this.#choiceFields.setChoices(choices);
+    showError(undefined, this.#alert);
+    if (this.#form.text.matches(':focus')) this.#selectDefaultText();
+  }
+
+  #selectDefaultText() {
+    if (this.#form.text.value === DEFAULT_DRAFT.text) this.#form.text.select();
   }
 }
 

@@ -1,20 +1,20 @@
 import { addAction, createActionButton } from '../console/actions.js';
 import { createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
+import { awaitsGrading } from './answer-key.js';
 import { MAX_PAGE_SIZE } from './paging.js';
 import { describeVerification, getQuestionText } from './result-text.js';
 /** @import { QuestionState, Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
 const PAGE_SIZE = 100;
-/** A ruled question changes only by a judgement, so the unselected ones are read again only this often. */
+/** A judgement of an unselected question without points does not change the standings, so only a reread finds it. */
 const FULL_REFRESH_INTERVAL_MS = 10_000;
-/** The same for the questions that are too old to be listed, but count in the standings. */
-const UNLISTED_REFRESH_INTERVAL_MS = 60_000;
 
 /** The list of a room's questions, newest first. A new question takes the selection. */
 export class QuestionHistory {
   #context;
   #onSelect;
+  #panel = getElement('history-panel');
   #list = getElement('questions');
   #moreButton = getElement('more-questions');
   #maxQuestionCount = PAGE_SIZE;
@@ -23,8 +23,7 @@ export class QuestionHistory {
   #lastQuestion = 0;
   #selectedQuestion = 0;
   #fullRefreshAtMs = -Infinity;
-  #unlistedRefreshAtMs = -Infinity;
-  #isFinal = false;
+  #version = '';
 
   /**
    * @param {RoomContext} context
@@ -43,16 +42,15 @@ export class QuestionHistory {
   /**
    * Returns the selected question, or `undefined` if the room has none.
    * @param {Room} room
+   * @param {number | undefined} judgementCount That of the standings.
    */
-  async refreshQuestions({ last_question: lastQuestion, closed }) {
+  async refreshQuestions({ last_question: lastQuestion, closed }, judgementCount) {
     const omittedCount = Math.max(0, lastQuestion - this.#maxQuestionCount);
     const hasNewQuestion = lastQuestion > this.#lastQuestion;
-    if (closed !== this.#isFinal || performance.now() - this.#unlistedRefreshAtMs > UNLISTED_REFRESH_INTERVAL_MS) {
-      await this.#readQuestionsAfter(0);
-      [this.#isFinal, this.#unlistedRefreshAtMs] = [closed, performance.now()];
-    } else if (hasNewQuestion || performance.now() - this.#fullRefreshAtMs > FULL_REFRESH_INTERVAL_MS) {
-      // The question that was the last one may have been open when it was read.
-      await this.#readQuestionsAfter(Math.min(omittedCount, Math.max(0, this.#lastQuestion - 1)));
+    const version = `${lastQuestion}:${judgementCount}:${closed}`;
+    if (version !== this.#version || performance.now() - this.#fullRefreshAtMs > FULL_REFRESH_INTERVAL_MS) {
+      await this.#readQuestionsAfter(omittedCount);
+      this.#version = version;
     } else if (lastQuestion > 0) {
       await Promise.all(
         [...new Set([this.#selectedQuestion, lastQuestion])].map((question) => this.#readQuestion(question)),
@@ -60,9 +58,12 @@ export class QuestionHistory {
     }
     if (hasNewQuestion) this.#selectedQuestion = this.#lastQuestion = lastQuestion;
 
-    const states = this.listStates().slice(omittedCount).reverse();
+    const states = this.listStates()
+      .filter(({ question }) => question > omittedCount)
+      .sort((left, right) => right.question - left.question);
     const items = states.map((state) => createElement('li', {}, this.#createButton(state)));
-    updateChildren(this.#list, items.length > 0 ? items : [createElement('li', { class: 'muted' }, 'None yet.')]);
+    updateChildren(this.#list, items);
+    this.#panel.hidden = items.length === 0;
     this.#moreButton.hidden = omittedCount === 0;
     return this.#statesByQuestion.get(this.#selectedQuestion);
   }
@@ -77,7 +78,7 @@ export class QuestionHistory {
     this.#onSelect();
   }
 
-  /** Returns all questions of the room, oldest first. */
+  /** Returns the questions that have been read. */
   listStates() {
     return [...this.#statesByQuestion.values()];
   }
@@ -111,8 +112,10 @@ export class QuestionHistory {
 }
 
 /** @param {QuestionState} state */
-function summarizeOutcome({ outcome }) {
+function summarizeOutcome(state) {
+  const { outcome } = state;
   if (!outcome) return ['Open'];
+  if (awaitsGrading(state)) return ['Not graded yet'];
   if (outcome.winner === null) return [outcome.voided ? 'Voided' : 'No winner'];
   const { label, severity } = describeVerification(outcome);
   return [createUserText(outcome.winner), severity === 'warning' ? ` won (${label})` : ' won'];

@@ -2,7 +2,7 @@ import { hasErrorCode } from '../../host-client/errors.js';
 import { isOutcomeUnknown } from '../console/error-text.js';
 import { loadTabValue, saveTabValue } from '../console/tab-state.js';
 /** @import { HostClient } from '../../host-client/index.js' */
-/** @import { QuestionDraft } from './question-body.js' */
+/** @import { QuestionDraft } from './question-draft.js' */
 /** @import { RoomContext } from './room-view.js' */
 
 /** @typedef {{question: number, draft: QuestionDraft, body: Parameters<HostClient['openQuestion']>[2]}} Attempt */

@@ -1,4 +1,4 @@
-import { createActionButton } from '../console/actions.js';
+import { addAction, createActionButton } from '../console/actions.js';
 import {
   createBadge,
   createElement,
@@ -8,9 +8,10 @@ import {
   updateChildren,
 } from '../shared/dom.js';
 import { formatDuration, parsePrompt } from '../shared/format.js';
+import { awaitsGrading, getAnswerKey } from './answer-key.js';
 import { AnswerList } from './answer-list.js';
 import { AwaitedPlayers, closeQuestion } from './awaited-players.js';
-import { createChoiceItem } from './choice-item.js';
+import { gradeQuestion } from './grading-dialog.js';
 import { voidQuestion } from './judgements.js';
 import { describeJudgement, describeMissingWinner, describeVerification, getQuestionText } from './result-text.js';
 /** @import { Outcome, QuestionState, Room } from '../../host-client/index.js' */
@@ -28,6 +29,8 @@ export class QuestionPanel {
   #counts = getElement('question-counts');
   #countdown = /** @type {HTMLProgressElement} */ (getElement('countdown'));
   #verdict = getElement('verdict');
+  #gradeButton = getElement('grade-question');
+  #releaseButton = getElement('release-ruling');
   /** @type {QuestionState | undefined} */
   #state;
   /** `Infinity` while the server does not know the question's age. */
@@ -41,6 +44,8 @@ export class QuestionPanel {
     this.#context = context;
     this.#answerList = new AnswerList(context);
     this.#awaitedPlayers = new AwaitedPlayers(context);
+    addAction(this.#gradeButton, () => this.#state && gradeQuestion(context, this.#state.question));
+    addAction(this.#releaseButton, () => this.#state && this.#releaseRuling(this.#state.question));
     const timer = setInterval(() => this.#showProgress(), COUNTDOWN_INTERVAL_MS);
     signal.addEventListener('abort', () => clearInterval(timer));
   }
@@ -48,17 +53,20 @@ export class QuestionPanel {
   /**
    * @param {QuestionState | undefined} state `undefined` if the room has no question.
    * @param {Room} room
+   * @param {number} publishedQuestion The last question that counts in the standings.
    */
-  async showQuestion(state, room) {
+  async showQuestion(state, room, publishedQuestion) {
     if (state?.question !== this.#state?.question) this.#openedAtMs = Infinity;
     // Each response is older than it reports, by its own delay, so the earliest estimate is the best.
     this.#openedAtMs = Math.min(this.#openedAtMs, performance.now() - (state?.age_ms ?? -Infinity));
     this.#state = state;
     updateChildren(this.#heading, state ? this.#createHeading(state) : createIntroduction());
     updateChildren(this.#verdict, state?.outcome ? createVerdict(state, state.outcome) : []);
+    this.#gradeButton.hidden = !state || !awaitsGrading(state);
     this.#showProgress();
     await Promise.all([
       this.#answerList.showAnswers(state, room),
+      this.#isWithheld(state, publishedQuestion).then((isWithheld) => (this.#releaseButton.hidden = !isWithheld)),
       this.#awaitedPlayers.refreshList(state, this.#getRemainingMs() === 0),
     ]);
   }
@@ -69,13 +77,34 @@ export class QuestionPanel {
     if (top < 0 || top > innerHeight / 3) this.#heading.scrollIntoView();
   }
 
+  /**
+   * A question's state does not say whether its ruling is withheld, but its points count only from the release.
+   * @param {QuestionState | undefined} state
+   * @param {number} publishedQuestion It was read before `state`, so it can precede the ruling.
+   */
+  async #isWithheld(state, publishedQuestion) {
+    if (!state?.outcome || !state.body?.points || state.question <= publishedQuestion) return false;
+    const { client, roomId } = this.#context;
+    return state.question > (await client.getStandings(roomId, { limit: 1 })).question;
+  }
+
+  /** @param {number} question */
+  async #releaseRuling(question) {
+    const { client, roomId, refreshView } = this.#context;
+    await client.releaseRuling(roomId, question);
+    await refreshView();
+  }
+
   /** @param {QuestionState} state */
   #createHeading(state) {
     const { question, body, open, outcome } = state;
     const attributes = { class: 'text-button write-control', 'aria-label': `Void question ${question}` };
-    const choices = parsePrompt(body?.prompt ?? '').choices.map((text) =>
-      createChoiceItem({ text, isCorrect: body?.correct_choices?.includes(text) }),
+    const { correctChoices, grading } = getAnswerKey(state);
+    const choices = [...new Set([...parsePrompt(body?.prompt ?? '').choices, ...correctChoices])].map((text) =>
+      createChoiceItem(text, correctChoices.includes(text)),
     );
+    const canRegrade =
+      outcome && !outcome.voided && !awaitsGrading(state) && (choices.length > 0 || grading !== 'exact');
     return [
       createElement(
         'div',
@@ -91,6 +120,13 @@ export class QuestionPanel {
           open
             ? createActionButton('Close now', { class: 'text-button write-control' }, () =>
                 closeQuestion(this.#context, question),
+              )
+            : '',
+          canRegrade
+            ? createActionButton(
+                'Regrade',
+                { class: 'text-button write-control', 'aria-label': `Regrade question ${question}` },
+                () => gradeQuestion(this.#context, question),
               )
             : '',
           outcome?.voided
@@ -126,6 +162,16 @@ export class QuestionPanel {
   }
 }
 
+/**
+ * @param {string} text
+ * @param {boolean} isCorrect
+ */
+function createChoiceItem(text, isCorrect) {
+  return isCorrect
+    ? createElement('li', { 'data-severity': 'success' }, '✓ ', createUserText(text))
+    : createElement('li', {}, createUserText(text));
+}
+
 /** @param {number | undefined} answerCount The number of correct answers that end the question. */
 function formatMode(answerCount) {
   if (answerCount === undefined) return '';
@@ -140,7 +186,7 @@ function formatRemainingTime(remainingMs) {
 
 function createIntroduction() {
   const steps = [
-    'Invite each player by name, and let them scan their QR code.',
+    'Create a join code for the whole room, or invite each player by name.',
     'Put the spectator screen on a projector, if you have one.',
     'Open a question. The fastest reaction wins, however slow the player’s connection.',
   ];

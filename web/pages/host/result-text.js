@@ -1,5 +1,6 @@
 // Explains outcomes to a host who does not know the API. Its enumerations are open sets.
 import { formatCount, parsePrompt } from '../shared/format.js';
+import { awaitsGrading } from './answer-key.js';
 /** @import { Judgement, Outcome, QuestionState } from '../../host-client/index.js' */
 /** @import { Severity } from '../shared/dom.js' */
 
@@ -44,6 +45,7 @@ export function describeEarlyClose(closeReason, missingCount = 0) {
 
 /** @param {Judgement} judgement */
 export function describeJudgement({ kind, player_id, reason }) {
+  if (kind === 'regrade') return `New answer key: ${reason}`;
   return kind === 'void' ? `Voided: ${reason}` : `${player_id} was disqualified: ${reason}`;
 }
 
@@ -53,17 +55,17 @@ export function describeJudgement({ kind, player_id, reason }) {
  */
 export function describeVerification(outcome) {
   /** @type {[label: string, sentence: string][]} */
-  const doubts = [];
+  const warnings = [];
   if (outcome.judgements_may_be_missing) {
-    doubts.push(['restored', 'This room predates a restore or a recovery, and may lack a void or disqualification.']);
+    warnings.push(['restored', 'This room predates a restore or a recovery, and may lack a void or disqualification.']);
   }
-  for (const flag of outcome.winner_flags) doubts.push(['flagged', describeFlag(flag)]);
+  for (const flag of outcome.winner_flags) warnings.push(['flagged', describeFlag(flag)]);
   const earlyClose = describeEarlyClose(outcome.close_reason, outcome.missing_count);
-  if (earlyClose) doubts.push(['incomplete', earlyClose]);
-  if (outcome.late_winners?.length) doubts.push(['contested', 'A late answer claims a better time.']);
-  if (doubts.length > 0) {
-    const explanation = `${doubts.map(([, sentence]) => sentence).join(' ')} Review it before you award a prize.`;
-    return { label: doubts[0][0], severity: 'warning', explanation };
+  if (earlyClose) warnings.push(['incomplete', earlyClose]);
+  if (outcome.late_winners?.length) warnings.push(['contested', 'A late answer claims a better time.']);
+  if (warnings.length > 0) {
+    const explanation = `${warnings.map(([, sentence]) => sentence).join(' ')} Review it before you award a prize.`;
+    return { label: warnings[0][0], severity: 'warning', explanation };
   }
   return outcome.winner_verified
     ? {
@@ -79,12 +81,14 @@ export function describeVerification(outcome) {
 }
 
 /** @param {QuestionState} state A ruled question without a winner. */
-export function describeMissingWinner({ body, outcome }) {
+export function describeMissingWinner(state) {
+  const { body, outcome } = state;
+  if (awaitsGrading(state)) return 'Waiting for you to grade the answers';
   if (outcome?.voided) return 'Voided: nobody wins';
   if (outcome?.close_reason === 'time_limit' && !outcome.ranked_count) {
     return 'No winner: the wait timed out and answers may be missing, so nobody is ranked';
   }
   if (!outcome?.ranked_count) return 'No winner: no answer was accepted';
-  if (outcome.judgements.length === 0) return 'No winner: no correct answer';
+  if (outcome.judgements.every(({ kind }) => kind === 'regrade')) return 'No winner: no correct answer';
   return `No winner: no ${body?.correct_choices?.length ? 'correct ' : ''}answer remains`;
 }

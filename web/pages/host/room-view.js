@@ -1,16 +1,20 @@
+import { HostApiError } from '../../host-client/errors.js';
 import { addAction } from '../console/actions.js';
 import { Poller } from '../console/poller.js';
 import { saveCurrentRoom } from '../console/navigation.js';
 import { getElement, setText } from '../shared/dom.js';
-import { formatCount } from '../shared/format.js';
+import { formatCount, parseMessage } from '../shared/format.js';
 import { showDialog } from './dialog.js';
+import { endQuiz } from './end-quiz.js';
 import { createLinkElement, JoinLinks } from './join-links.js';
+import { JoinPanel } from './join-panel.js';
+import { MessageForm } from './message-form.js';
 import { PlayerPanel } from './player-panel.js';
 import { QuestionForm } from './question-form.js';
 import { QuestionHistory } from './question-history.js';
 import { QuestionPanel } from './question-panel.js';
 import { StandingsPanel } from './standings-panel.js';
-/** @import { HostClient, QuestionState } from '../../host-client/index.js' */
+/** @import { HostClient, QuestionState, Room } from '../../host-client/index.js' */
 /** @import { ClusterConnection } from '../console/cluster-connection.js' */
 
 /**
@@ -20,8 +24,19 @@ import { StandingsPanel } from './standings-panel.js';
  * @property {() => Promise<void>} refreshView
  * @property {(question: number) => Promise<void>} selectQuestion
  * @property {() => QuestionState[]} listQuestionStates
+ * @property {<T>(refresh: (room: Room) => Promise<void>, task: () => Promise<T>) => Promise<T>} refreshDuring Calls
+ *   `refresh` before `task`, and with each refresh of the view until `task` ends.
  */
 
+const MAX_STANDING_COUNT = 200;
+/** The API key, the room's state or an unfinished upgrade can rule out one panel, and leave the others usable. */
+const UNAVAILABLE_FEATURE_CODES = [
+  'read_only_key',
+  'missing_scope',
+  'room_closed',
+  'room_read_only',
+  'upgrade_incomplete',
+];
 const IDLE_POLL_INTERVAL_MS = 1000;
 const OPEN_QUESTION_POLL_INTERVAL_MS = 500;
 
@@ -39,7 +54,11 @@ export class RoomView {
   #history;
   #playerPanel;
   #signal;
-  #standingsPanel = new StandingsPanel();
+  /** @type {Set<(room: Room) => Promise<void>>} Those of open dialogs. */
+  #refreshFunctions = new Set();
+  #standingsPanel;
+  #joinPanel;
+  #messageForm;
   #name = getElement('room-name');
   #summary = getElement('room-summary');
   #panels = getElement('room-panels');
@@ -60,24 +79,35 @@ export class RoomView {
       refreshView: () => this.#poller.refreshNow(),
       selectQuestion: (question) => this.#history.selectQuestion(question),
       listQuestionStates: () => this.#history.listStates(),
+      refreshDuring: (refresh, task) => this.#refreshDuring(refresh, task),
     };
     this.#joinLinks = new JoinLinks(connection, roomId);
     this.#questionForm = new QuestionForm(this.#context, () => this.#questionPanel.scrollIntoView());
     this.#questionPanel = new QuestionPanel(this.#context, signal);
     this.#history = new QuestionHistory(this.#context, () => this.#questionPanel.scrollIntoView());
     this.#playerPanel = new PlayerPanel(this.#context, this.#joinLinks);
+    this.#standingsPanel = new StandingsPanel(this.#context);
+    this.#joinPanel = new JoinPanel(this.#context, this.#joinLinks);
+    this.#messageForm = new MessageForm(this.#context);
   }
 
   start() {
     addAction(this.#screenButton, () => this.#showScreenLink());
-    addAction(this.#closeButton, () => this.#closeRoom());
+    addAction(this.#closeButton, () => endQuiz(this.#context));
     this.#poller.start();
   }
 
   /** @returns {Promise<void>} */
   async #refreshRoom() {
     const { client, roomId } = this.#context;
-    const [room, players] = await Promise.all([client.getRoom(roomId), this.#playerPanel.readPlayers()]);
+    const [room, players, standings, joinCode, sentMessage] = await Promise.all([
+      client.getRoom(roomId),
+      this.#playerPanel.readPlayers(),
+      client.getStandings(roomId, { limit: MAX_STANDING_COUNT }).catch(ignoreUnavailableFeature),
+      client.getJoinCode(roomId).catch(ignoreUnavailableFeature),
+      client.getMessage(roomId).catch(ignoreUnavailableFeature),
+    ]);
+    const message = parseMessage(sentMessage?.message);
     if (!this.#signal.aborted) saveCurrentRoom(room);
     const absentCount = players.filter((player) => player.presence === 'away').length;
     const connectedCount = Math.max(0, room.player_count - absentCount);
@@ -88,14 +118,28 @@ export class RoomView {
     this.#panels.classList.toggle('closed', room.closed);
     this.#screenButton.hidden = this.#closeButton.hidden = room.closed;
     this.#poller.intervalMs = room.question_open ? OPEN_QUESTION_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS;
+    this.#standingsPanel.showStandings(standings, players, room.closed);
+    this.#messageForm.showMessage(message);
     await Promise.all([
+      this.#joinPanel.showCode(joinCode, message.join),
       this.#questionForm.showRoom(room, connectedCount),
       this.#playerPanel.showPlayers(room),
-      this.#history.refreshQuestions(room).then((state) => {
-        this.#standingsPanel.showStandings(this.#history.listStates(), players, room.closed);
-        return this.#questionPanel.showQuestion(state, room);
-      }),
+      ...[...this.#refreshFunctions].map((refresh) => refresh(room)),
+      this.#history
+        .refreshQuestions(room, standings?.judgement_count)
+        .then((state) => this.#questionPanel.showQuestion(state, room, standings?.question ?? 0)),
     ]);
+  }
+
+  /**
+   * @template T
+   * @param {(room: Room) => Promise<void>} refresh
+   * @param {() => Promise<T>} task
+   */
+  async #refreshDuring(refresh, task) {
+    await refresh(await this.#context.client.getRoom(this.#context.roomId));
+    this.#refreshFunctions.add(refresh);
+    return task().finally(() => this.#refreshFunctions.delete(refresh));
   }
 
   async #showScreenLink() {
@@ -104,11 +148,10 @@ export class RoomView {
       createLinkElement(await this.#joinLinks.issueSpectatorLink(), 'spectators'),
     ]);
   }
+}
 
-  async #closeRoom() {
-    const { client, roomId, refreshView } = this.#context;
-    const text = 'All players are disconnected and the results become final. You cannot undo this.';
-    await showDialog('End this quiz?', [text], { label: 'End quiz', action: () => client.closeRoom(roomId) });
-    await refreshView();
-  }
+/** @param {unknown} error */
+function ignoreUnavailableFeature(error) {
+  if (error instanceof HostApiError && UNAVAILABLE_FEATURE_CODES.includes(error.code)) return undefined;
+  throw error;
 }

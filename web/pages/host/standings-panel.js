@@ -1,50 +1,62 @@
+import { addAction } from '../console/actions.js';
 import { createBadge, createElement, createUserText, getElement, updateChildren } from '../shared/dom.js';
 import { formatCount } from '../shared/format.js';
-import { computeStandings, describeLead } from './standings.js';
-/** @import { PlayerState, QuestionState } from '../../host-client/index.js' */
-/** @import { Standing } from './standings.js' */
+import { describeLead } from '../shared/standings-text.js';
+import { createAnswerRows } from './answer-export.js';
+import { downloadCsv, formatCsv } from './csv-files.js';
+/** @import { PlayerState, Standing, StandingsPage } from '../../host-client/index.js' */
+/** @import { RoomContext } from './room-view.js' */
 
-/** Each player's number of wins. */
+/** The service's standings, and the downloads of the results. */
 export class StandingsPanel {
   #panel = getElement('standings-panel');
   #lead = getElement('lead');
   #list = getElement('standings');
 
+  /** @param {RoomContext} context */
+  constructor({ client, roomId }) {
+    addAction(getElement('download-standings'), async () =>
+      downloadCsv('standings.csv', await client.getStandingsCsv(roomId)),
+    );
+    addAction(getElement('download-answers'), async () =>
+      downloadCsv('answers.csv', formatCsv(await createAnswerRows(client, roomId))),
+    );
+  }
+
   /**
-   * @param {QuestionState[]} states All questions of the room.
+   * @param {StandingsPage | undefined} page The first page.
    * @param {PlayerState[]} players
    * @param {boolean} isFinal
    */
-  showStandings(states, players, isFinal) {
-    const joinedIds = players.filter(({ presence }) => presence !== 'invited').map((player) => player.player_id);
+  showStandings(page, players, isFinal) {
+    this.#panel.hidden = !page?.question;
+    if (!page) return;
     const blockedIds = players.filter(({ presence }) => presence === 'banned').map((player) => player.player_id);
-    const standings = computeStandings(states, joinedIds);
-    const { leaderId, text } = describeLead(standings, isFinal);
+    const { leaderId, text } = describeLead(page.standings, isFinal);
     updateChildren(this.#lead, [createElement('p', {}, createUserText(leaderId), text)]);
-    updateChildren(
-      this.#list,
-      standings.map((standing) => createRow(standing, blockedIds.includes(standing.playerId))),
-    );
-    this.#panel.hidden = !states.some((state) => state.outcome);
+    const rows = page.standings.map((entry) => createRow(entry, blockedIds.includes(entry.player_id)));
+    const otherCount = page.player_count - rows.length;
+    if (otherCount > 0) rows.push(createElement('li', { class: 'muted' }, `The download has ${otherCount} more.`));
+    updateChildren(this.#list, rows);
   }
 }
 
 /**
- * @param {Standing} standing
+ * @param {Standing} entry
  * @param {boolean} isBlocked
  */
-function createRow({ playerId, rank, winCount, doubtfulCount }, isBlocked) {
+function createRow({ player_id, rank, points, win_count, correct_count }, isBlocked) {
   return createElement(
     'li',
-    { class: rank === 1 && winCount > 0 ? 'winner' : '' },
+    { class: rank === 1 && points > 0 ? 'standing winner' : 'standing' },
     createElement('span', { class: 'number muted' }, `${rank}.`),
     createElement(
       'span',
       { class: 'answer-description' },
-      createUserText(playerId),
+      createUserText(player_id),
       isBlocked ? createBadge('blocked', 'failure') : '',
-      doubtfulCount > 0 ? createBadge(`${doubtfulCount} to review`, 'warning') : '',
+      createElement('small', {}, `${correct_count} correct, ${formatCount(win_count, 'win')}`),
     ),
-    createElement('span', { class: 'number' }, formatCount(winCount, 'win')),
+    createElement('span', { class: 'number' }, formatCount(points, 'point')),
   );
 }

@@ -28,19 +28,48 @@ export function parseText(subject, input, maxByteCount) {
 }
 
 /**
- * @param {string} input
- * @param {string[]} existingIds
- * @throws {RangeError} If the name is no valid player ID, or has the comparison key of an existing one.
+ * Returns the lines of `text` that are not blank.
+ * @param {string} text
  */
-export function parsePlayerName(input, existingIds) {
+export function splitLines(text) {
+  return text.split(/[\n\v\f\r\u0085\u2028\u2029]/).filter((line) => normalizeText(line) !== '');
+}
+
+/**
+ * Refuses each input that is no valid player ID, or has the comparison key of an existing ID or of an earlier input.
+ * @param {string[]} inputs
+ * @param {string[]} existingIds
+ */
+export function parsePlayerNames(inputs, existingIds) {
+  const idsByKey = new Map(existingIds.map((playerId) => [createComparisonKey(playerId), playerId]));
+  const names = [];
+  const refusals = [];
+  for (const input of inputs) {
+    try {
+      names.push(addPlayerName(input, idsByKey));
+    } catch (error) {
+      if (!(error instanceof RangeError)) throw error;
+      refusals.push({ input, error });
+    }
+  }
+  return { names, refusals };
+}
+
+/**
+ * @param {string} input
+ * @param {Map<string, string>} idsByKey
+ */
+function addPlayerName(input, idsByKey) {
   const name = parseText('The name', input, MAX_PLAYER_ID_BYTES);
   if (!/[^\p{M}\p{Cf} ]/u.test(name)) throw new RangeError('The name cannot be blank.');
   const key = createComparisonKey(name);
   if (/^[. ]+$/.test(key)) throw new RangeError('The name cannot consist of dots only.');
-  const duplicate = existingIds.find((playerId) => createComparisonKey(playerId) === key);
-  if (duplicate !== undefined) {
-    throw new RangeError(`“${duplicate}” is already in this room. Add an initial to tell the two players apart.`);
+  if (idsByKey.has(key)) {
+    throw new RangeError(
+      `“${idsByKey.get(key)}” is already in this room. Add an initial to tell the two players apart.`,
+    );
   }
+  idsByKey.set(key, name);
   return name;
 }
 

@@ -3,28 +3,52 @@ import { createElement, createUserText, getElement } from '../shared/dom.js';
 
 const MAX_SHOWN_COUNT = 3;
 
-/** Tells the player of the judgements and unread results of questions that are no longer displayed. */
+/**
+ * Tells the player of the judgements and unread results of questions that are no longer displayed. A row expires with
+ * its animation in player.css, which runs only while the row can be read.
+ */
 export class CorrectionsView {
   #list = getElement('corrections');
-  /** @type {Map<number, string | null>} The winner of each question, as the player last saw it. */
-  #winnersByQuestion = new Map();
+  /** @type {Map<number, {winner: string | null, isCorrect?: boolean}>} Each question, as the player last saw it. */
+  #resultsByQuestion = new Map();
 
-  /** @param {Ruling | JudgedOutcome} result */
-  recordResult({ question, winner }) {
-    this.#winnersByQuestion.set(question, winner);
+  constructor() {
+    document.addEventListener('visibilitychange', () => this.#updateList());
+    this.#list.addEventListener('animationend', ({ target }) => {
+      /** @type {Element} */ (target).remove();
+      this.#updateList();
+    });
+  }
+
+  /** @param {Ruling} ruling */
+  recordRuling({ question, winner, you }) {
+    this.#resultsByQuestion.set(question, { winner, isCorrect: you.correct });
   }
 
   /**
-   * Call it before `recordResult`.
+   * @param {JudgedOutcome} judgement
+   * @param {string} playerId
+   */
+  recordJudgement({ question, winner, correct_players: correctPlayers }, playerId) {
+    const isCorrect = correctPlayers?.includes(playerId) ?? this.#resultsByQuestion.get(question)?.isCorrect;
+    this.#resultsByQuestion.set(question, { winner, isCorrect });
+  }
+
+  /**
+   * Records `judgement`, and lists it if it changes the winner or the player's result.
    * @param {JudgedOutcome} judgement
    * @param {string} playerId
    */
   showJudgement(judgement, playerId) {
     const { question, voided, winner, disqualified } = judgement;
-    const previousWinner = this.#winnersByQuestion.get(question);
-    if (!voided && winner === previousWinner && !disqualified.includes(playerId)) return;
-    const row = createElement('p', { 'data-question': `${question}` }, ...describeJudgement(judgement, playerId));
-    row.classList.toggle('own', [previousWinner, winner, ...disqualified].includes(playerId));
+    const previous = this.#resultsByQuestion.get(question);
+    this.recordJudgement(judgement, playerId);
+    const hasNewGrade = Boolean(previous?.isCorrect) !== Boolean(this.#resultsByQuestion.get(question)?.isCorrect);
+    const isAffected = hasNewGrade || disqualified.includes(playerId);
+    if (!voided && winner === previous?.winner && !isAffected) return;
+    const content = describeJudgement(judgement, playerId, hasNewGrade);
+    const row = createElement('p', { 'data-question': `${question}` }, ...content);
+    row.classList.toggle('own', isAffected || [previous?.winner, winner].includes(playerId));
     this.#addRow(question, row);
   }
 
@@ -43,8 +67,8 @@ export class CorrectionsView {
 
   clearRows() {
     this.#list.replaceChildren();
-    this.#list.hidden = true;
-    this.#winnersByQuestion.clear();
+    this.#updateList();
+    this.#resultsByQuestion.clear();
   }
 
   /**
@@ -54,20 +78,32 @@ export class CorrectionsView {
   #addRow(question, row) {
     this.#list.querySelector(`[data-question="${question}"]`)?.remove();
     this.#list.prepend(row);
-    // The player's own win or refusal, or a change to their result, is never dropped.
+    // The player's own win or refusal, or a change to their result, is never dropped unread.
     for (const other of [...this.#list.querySelectorAll('p:not(.own)')].slice(MAX_SHOWN_COUNT)) other.remove();
-    this.#list.hidden = false;
+    this.#updateList();
+  }
+
+  #updateList() {
+    this.#list.hidden = this.#list.childElementCount === 0;
+    this.#list.classList.toggle('paused', document.hidden);
   }
 }
 
 /**
  * @param {JudgedOutcome} judgement
  * @param {string} playerId
+ * @param {boolean} hasNewGrade Whether the player's answer became correct or wrong.
  */
-function describeJudgement({ question, voided, winner, disqualified }, playerId) {
+function describeJudgement(
+  { question, voided, winner, disqualified, correct_players: correctPlayers },
+  playerId,
+  hasNewGrade,
+) {
   if (voided) return [`Question ${question} was voided. Nobody wins it.`];
   if (disqualified.includes(playerId)) return [`Question ${question}: the host disqualified you.`];
-  const prefix = `Question ${question}: a player was disqualified. `;
+  const grade = `your answer is now ${correctPlayers?.includes(playerId) ? 'correct' : 'wrong'}`;
+  const cause = correctPlayers ? 'the result has changed' : 'a player was disqualified';
+  const prefix = `Question ${question}: ${hasNewGrade ? grade : cause}. `;
   if (winner === null) return [`${prefix}Nobody wins it.`];
   return winner === playerId ? [`${prefix}You win it!`] : [prefix, createUserText(winner), ' wins it.'];
 }

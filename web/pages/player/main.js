@@ -1,7 +1,9 @@
 import { joinRoom } from '../../sdk/index.js';
 import { getElement, setText } from '../shared/dom.js';
 import { CorrectionsView } from './corrections-view.js';
+import { discardToken, obtainToken } from './join-form.js';
 import { addMediaListeners } from './media-view.js';
+import { showMessage } from './message-view.js';
 import {
   describeConnection,
   describeOpenRound,
@@ -12,6 +14,9 @@ import {
 } from './notices.js';
 import { QuestionView } from './question-view.js';
 import { hideRanking, showRanking } from './ranking-view.js';
+import { applyJudgement } from './result.js';
+import { showStandings } from './standings-view.js';
+import { fitToViewport, watchViewport } from './viewport.js';
 /** @import { ConnectionState, JudgedOutcome, Player, Progress, RefusalReason, Ruling } from '../../sdk/index.js' */
 /** @import { Notice } from './notices.js' */
 
@@ -19,6 +24,8 @@ import { hideRanking, showRanking } from './ranking-view.js';
 const MIN_READING_MS = 2000;
 /** Covers a hung first endpoint and then a join on a 900 ms link. */
 const JOIN_NOTICE_DELAY_MS = 10_000;
+/** A recap's prompt or ruling follows within this time, unless the ruling is withheld. */
+const RECAP_DELAY_MS = 200;
 
 /** @type {{question: number, updatedAtMs?: number, hasReceipt?: boolean, progress?: Progress, ruling?: Ruling, judgement?: JudgedOutcome, refusalReason?: RefusalReason}} */
 let displayed = { question: 0 };
@@ -27,7 +34,9 @@ let isSpectator = false;
 
 history.scrollRestoration = 'manual';
 addEventListener('hashchange', () => location.reload());
-const token = new URLSearchParams(location.hash.slice(1)).get('token');
+const parameters = new URLSearchParams(location.hash.slice(1));
+const hasJoinForm = location.hash === '' || parameters.has('code');
+const token = hasJoinForm ? await obtainToken(parameters.get('code') ?? '') : parameters.get('token');
 if (token) {
   const endpoint = new URL('v1/play', location.href).href.replace(/^http/, 'ws');
   addListeners(joinRoom({ token, endpoints: [endpoint] }));
@@ -40,6 +49,7 @@ function addListeners(player) {
   const view = new QuestionView(player);
   const corrections = new CorrectionsView();
   addMediaListeners(player);
+  watchViewport();
 
   /**
    * A reply or judgement can arrive when the next question is already displayed.
@@ -55,7 +65,7 @@ function addListeners(player) {
 
   /** @param {Ruling} ruling */
   function listOwnResult(ruling) {
-    const result = applyJudgement(ruling, undefined);
+    const result = applyJudgement(ruling, undefined, playerId);
     const round = player.getRound(ruling.question);
     if (result.voided || result.winner === playerId || ruling.you.status === 'refused') {
       corrections.showOwnResult(ruling.question, describeResult(result, round, playerId));
@@ -70,9 +80,8 @@ function addListeners(player) {
     const { ruling, judgement, refusalReason, updatedAtMs = -Infinity } = displayed;
     if (ruling && (document.hidden || performance.now() - updatedAtMs < MIN_READING_MS)) {
       if (judgement) {
-        corrections.recordResult(ruling);
+        corrections.recordRuling(ruling);
         corrections.showJudgement(judgement, playerId);
-        corrections.recordResult(judgement);
       }
       listOwnResult(ruling);
       if (refusalReason) corrections.showOwnResult(ruling.question, describeRefusal(refusalReason));
@@ -90,6 +99,9 @@ function addListeners(player) {
     wasConnected = state === 'connected';
     if (hasFinalOutcomes) replaceQuestion(0);
     else if (describeConnection(state).detail) corrections.clearRows();
+    if (describeConnection(state).detail)
+      showStandings(hasFinalOutcomes ? player.standings : undefined, playerId, true);
+    if (state === 'unauthorized') discardToken();
     showConnectionState(state, player.closeReason);
   });
   player.on('welcome', (welcome) => {
@@ -106,15 +118,24 @@ function addListeners(player) {
     hideRanking();
     view.showPrompt(prompt);
     showRound(player, view);
-    view.fitToViewport();
+    fitToViewport();
   });
   player.on('ruling', (ruling) => {
     const { question } = ruling;
-    corrections.recordResult(ruling);
+    corrections.recordRuling(ruling);
     if (question < displayed.question) return listOwnResult(ruling);
     if (question > displayed.question) replaceQuestion(question);
     view.showRuledQuestion(question, player.getRound(question)?.prompt ?? 'Result');
     updateRound(question, { ruling });
+  });
+  player.on('recap', ({ question, prompt, choice }) => {
+    setTimeout(() => {
+      if (question <= displayed.question || document.body.dataset.phase === 'ended') return;
+      replaceQuestion(question);
+      hideRanking();
+      view.showRuledQuestion(question, prompt);
+      showNotice({ title: 'Waiting for the result' }, choice);
+    }, RECAP_DELAY_MS);
   });
   player.on('cutoff', ({ cutoff_us }) => view.setCutoff(cutoff_us / 1000));
   player.on('progress', (progress) => {
@@ -130,9 +151,11 @@ function addListeners(player) {
   player.on('receipt', ({ question }) => updateRound(question, { hasReceipt: true }));
   player.on('judgement', (judgement) => {
     if (judgement.question < displayed.question) corrections.showJudgement(judgement, playerId);
-    corrections.recordResult(judgement);
+    else corrections.recordJudgement(judgement, playerId);
     updateRound(judgement.question, { judgement });
   });
+  player.on('standings', (standings) => showStandings(standings, playerId, false));
+  player.on('message', ({ message }) => showMessage(message));
   player.on('error', () =>
     showNotice({ title: 'Something went wrong', detail: 'Reload this page to continue.', severity: 'failure' }),
   );
@@ -147,25 +170,14 @@ function showRound(player, view) {
   const { question, hasReceipt = false, progress, ruling, judgement } = displayed;
   const round = player.getRound(question);
   if (ruling) {
-    const result = applyJudgement(ruling, judgement);
+    const result = applyJudgement(ruling, judgement, playerId);
     showNotice(describeResult(result, round, playerId), ruling.you.choice ?? round?.answer?.choice);
-    showRanking(result, playerId);
+    showRanking(result, playerId, round?.prompt);
   } else if (round) {
     const notice = describeOpenRound(round, hasReceipt, progress);
     if (notice) view.disableControls(round);
     showNotice((isSpectator ? progress && describeWait(progress) : notice) ?? { title: '' });
   }
-}
-
-/**
- * @param {Ruling} ruling
- * @param {JudgedOutcome | undefined} judgement
- * @returns {import('./notices.js').Result}
- */
-function applyJudgement(ruling, judgement) {
-  const { winner, winner_entry } = judgement ?? ruling;
-  const voided = judgement?.voided || ruling.close_reason === 'voided';
-  return { ...ruling, winner, winner_entry, voided, disqualified: judgement?.disqualified ?? [] };
 }
 
 /**

@@ -1,9 +1,9 @@
-import { formatDuration } from '../shared/format.js';
-/** @import { ConnectionState, PassCause, Progress, RefusalReason, RoundSummary, Ruling } from '../../sdk/index.js' */
+import { formatDuration, formatNumber } from '../shared/format.js';
+/** @import { ConnectionState, PassCause, Progress, RefusalReason, RoundSummary } from '../../sdk/index.js' */
+/** @import { Result } from './result.js' */
 /** @import { Severity } from '../shared/dom.js' */
 
 /** @typedef {{title: string, detail?: string, severity?: Severity}} Notice */
-/** @typedef {Ruling & {voided: boolean, disqualified: string[]}} Result A ruling with its judgements applied. */
 
 /** @type {Record<ConnectionState, Notice>} Only final states have a `detail`. */
 const CONNECTION_NOTICES = {
@@ -130,6 +130,11 @@ function describeResponse({ eligible, answer, passed, passCause, refusalReason }
  */
 export function describeResult(result, round, playerId) {
   if (result.voided) return { title: 'Question voided', detail: 'The host cancelled this question. Nobody wins it.' };
+  if (result.awaits_grading && result.ranked_count > 0) {
+    return playerId === '' || result.you.status === 'ranked'
+      ? { title: 'Waiting for the host', detail: 'The host is grading the answers.' }
+      : describeOwnResult(result, round, playerId);
+  }
   if (playerId === '' && result.winner === null && result.close_reason === 'time_limit') {
     return { title: 'Nobody won this question', detail: 'Nobody is ranked, because answers may be missing.' };
   }
@@ -158,8 +163,12 @@ function describeOwnResult(result, round, playerId) {
   if (you.status === 'unranked' && result.close_reason === 'time_limit') {
     return { title: 'Not ranked, because other answers may be missing', detail };
   }
+  if (you.status === 'unranked' && result.show && (you.reaction_us ?? 0) <= (result.cutoff_us ?? 0)) {
+    return { title: 'Your answer in another room counts', detail };
+  }
   if (you.status === 'unranked') return { title: PASS_NOTICES.cutoff.title, detail };
-  return { title: you.correct ? 'Correct, but not first' : `Rank ${you.rank} of ${result.ranked_count}`, detail };
+  if (you.correct) return { title: 'Correct, but not first', detail };
+  return { title: `Rank ${formatNumber(you.rank ?? 0)} of ${formatNumber(result.ranked_count)}`, detail };
 }
 
 /**

@@ -1,9 +1,8 @@
 import { createElement, createUserText, getElement, setText } from '../shared/dom.js';
 import { parsePrompt } from '../shared/format.js';
+import { createAnswerField } from './answer-field.js';
+import { isSpectatorScreen } from './viewport.js';
 /** @import { Player, Prompt, RoundSummary } from '../../sdk/index.js' */
-
-/** Values of `data-text-size` in player.css, largest first. */
-const TEXT_SIZES = ['large', 'medium', 'small'];
 
 /** A shortcut is one key, because the first key of a longer one would answer. */
 const DIGIT_KEYS = '123456789';
@@ -29,8 +28,6 @@ export class QuestionView {
   constructor(player) {
     this.#player = player;
     player.bindPass(this.#passButton);
-    visualViewport?.addEventListener('resize', updateScrollability);
-    new ResizeObserver(updateScrollability).observe(document.body);
   }
 
   showWaiting() {
@@ -39,7 +36,7 @@ export class QuestionView {
 
   /** @param {Prompt} message */
   showPrompt(message) {
-    const { text, choices } = parsePrompt(message.prompt);
+    const { text, choices, input } = parsePrompt(message.prompt);
     this.#showHeading('open', `Question ${message.question}`, text);
     const shortcuts = choices.length > DIGIT_KEYS.length ? LETTER_KEYS : DIGIT_KEYS;
     for (const [index, choice] of choices.entries()) {
@@ -50,7 +47,11 @@ export class QuestionView {
       ];
       this.#addControl(createElement('button', { class: 'choice', 'data-choice': choice }, ...content), keys);
     }
-    if (choices.length === 0) this.#addControl(createElement('button', { class: 'buzzer' }, 'Buzz'), [' ', 'Enter']);
+    if (choices.length === 0 && !isSpectatorScreen()) {
+      if (input) this.#controls.append(createAnswerField(this.#player, input));
+      else this.#addControl(createElement('button', { class: 'buzzer' }, 'Buzz'), [' ', 'Enter']);
+      this.#controls.querySelector('input')?.focus();
+    }
     this.#passButton.hidden = false;
     this.#startCountdown(message);
   }
@@ -61,15 +62,6 @@ export class QuestionView {
    */
   showRuledQuestion(question, prompt) {
     this.#showHeading('ruled', `Question ${question}`, parsePrompt(prompt).text);
-  }
-
-  /** Selects the largest text size at which the page needs no scrolling, or else the smallest. */
-  fitToViewport() {
-    for (const textSize of TEXT_SIZES) {
-      document.body.dataset.textSize = textSize;
-      if (document.body.offsetHeight <= innerHeight + 1) break;
-    }
-    updateScrollability();
   }
 
   /** @param {number} cutoffMs */
@@ -87,6 +79,8 @@ export class QuestionView {
   /** @param {RoundSummary} round Its answer's control stays marked. */
   disableControls({ answer }) {
     this.#passButton.hidden = true;
+    const input = this.#controls.querySelector('input');
+    if (input) Object.assign(input, { disabled: true, value: answer?.choice ?? input.value });
     for (const button of this.#controls.querySelectorAll('button')) {
       button.disabled = true;
       button.setAttribute('aria-pressed', `${answer !== undefined && button.dataset.choice === answer.choice}`);
@@ -147,12 +141,4 @@ export class QuestionView {
     setText(getElement('seconds-left'), remainingMs > 0 ? `· ${Math.ceil(remainingMs / 1000)} s` : '');
     if (remainingMs > 0) this.#animationFrameId = requestAnimationFrame(() => this.#drawCountdown());
   }
-}
-
-/** A touch on the buzzer may start a scroll only if the page overflows or is zoomed in. */
-function updateScrollability() {
-  document.body.classList.toggle(
-    'scrollable',
-    document.body.offsetHeight > (visualViewport?.height ?? innerHeight) + 1,
-  );
 }

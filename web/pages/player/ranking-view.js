@@ -1,10 +1,12 @@
 import { createBadge, createElement, createUserText, getElement } from '../shared/dom.js';
-import { formatDuration } from '../shared/format.js';
+import { formatDuration, formatNumber } from '../shared/format.js';
+import { showSummary } from './summary-view.js';
 /** @import { TopEntry } from '../../sdk/index.js' */
-/** @import { Result } from './notices.js' */
+/** @import { Result } from './result.js' */
 
 export function hideRanking() {
   getElement('winner').hidden = true;
+  getElement('summary').hidden = true;
   getElement('ranking').hidden = true;
 }
 
@@ -12,9 +14,11 @@ export function hideRanking() {
  * Shows the winner, and the top entries followed by the winner's and the player's own if those rank lower.
  * @param {Result} result
  * @param {string} playerId
+ * @param {unknown} prompt
  */
-export function showRanking(result, playerId) {
+export function showRanking(result, playerId, prompt) {
   if (result.voided) return hideRanking();
+  showSummary(result, prompt);
   const { top, you, winner_entry: winnerEntry } = result;
   getElement('winner').hidden = !winnerEntry;
   if (winnerEntry) getElement('winner').replaceChildren(...createWinnerContent(winnerEntry));
@@ -26,6 +30,22 @@ export function showRanking(result, playerId) {
   const entries = [...entriesByRank.values()].sort((left, right) => left.rank - right.rank);
   getElement('ranking').replaceChildren(...entries.map((entry) => createRow(entry, result, playerId)));
   getElement('ranking').hidden = entries.length === 0;
+}
+
+/**
+ * Creates an item of an `ol.entries` element.
+ * @param {number} rank
+ * @param {(Node | string)[]} name
+ * @param {string} value
+ */
+export function createEntryRow(rank, name, value) {
+  return createElement(
+    'li',
+    {},
+    createElement('span', { class: 'number rank' }, formatNumber(rank)),
+    createElement('span', { class: 'name' }, ...name),
+    createElement('span', { class: 'number' }, value),
+  );
 }
 
 /** @param {TopEntry} entry */
@@ -43,13 +63,8 @@ function createWinnerContent({ player_id, reaction_us, choice }) {
  * @param {string} playerId
  */
 function createRow(entry, result, playerId) {
-  const row = createElement(
-    'li',
-    {},
-    createElement('span', { class: 'number rank' }, `${entry.rank}`),
-    createElement('span', { class: 'name' }, createUserText(entry.player_id), ' ', createEntryBadge(entry, result)),
-    createElement('span', { class: 'number' }, formatDuration(entry.reaction_us)),
-  );
+  const name = [createUserText(entry.player_id), ' ', createEntryBadge(entry, result)];
+  const row = createEntryRow(entry.rank, name, formatDuration(entry.reaction_us));
   row.classList.toggle('own', entry.player_id === playerId);
   row.classList.toggle('winner', entry.player_id === result.winner);
   return row;

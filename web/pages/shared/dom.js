@@ -67,9 +67,20 @@ export function updateChildren(parent, children) {
   for (const [index, child] of children.entries()) {
     const previous = previousChildren[index];
     if (!previous) parent.append(child);
-    else if (!previous.isEqualNode(child)) previous.replaceWith(child);
+    else if (!omitPendingState(previous).isEqualNode(child)) previous.replaceWith(child);
   }
   for (const surplus of previousChildren.slice(children.length)) surplus.remove();
+}
+
+/**
+ * Returns `element`, or a copy of it without the `aria-disabled` attributes of buttons whose action is pending.
+ * @param {Element} element
+ */
+function omitPendingState(element) {
+  if (!element.hasAttribute('aria-disabled') && !element.querySelector('[aria-disabled]')) return element;
+  const copy = /** @type {Element} */ (element.cloneNode(true));
+  for (const node of [copy, ...copy.querySelectorAll('[aria-disabled]')]) node.removeAttribute('aria-disabled');
+  return copy;
 }
 
 /**

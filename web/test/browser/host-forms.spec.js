@@ -52,11 +52,12 @@ for (const isStorageBlocked of [false, true]) {
       await host.invitePlayer('Bo');
       await expect(host.invitedNames).toHaveText(['Ada', 'Bo']);
       await host.questionText.fill('Draft question');
-      await host.choices.fill('*Yes\nNo');
+      await host.fillChoices(['Yes', 'No'], 'Yes');
       await page.getByLabel('First buzz').check();
       await page.reload();
       await expect(host.questionText).toHaveValue('Draft question');
-      await expect(host.choices).toHaveValue('*Yes\nNo');
+      expect(await host.listChoices()).toEqual(['Yes', 'No', '']);
+      await expect(page.getByLabel('Choice 1 is correct')).toBeChecked();
       await expect(page.getByLabel('First buzz')).toBeChecked();
 
       const secondHost = new HostPage(await context.newPage());
@@ -87,7 +88,8 @@ test('on a 300 ms link, names typed without a pause stay whole, and bad ones are
   ).toEqual([0, 0, 0]);
 
   await host.invitePlayer('x'.repeat(65));
-  await expect(page.getByRole('alert')).toContainText('The name is too long');
+  await expect(page.getByRole('alert').last()).toContainText('The name is too long');
+  await page.getByRole('button', { name: 'Edit' }).last().click();
   await expect(host.playerName).toHaveValue('x'.repeat(65));
   expect((await room.callApi('GET', 'players')).players).toHaveLength(3);
 });
@@ -99,7 +101,7 @@ test('a blank question without a correct choice in an empty room needs a confirm
 }) => {
   await host.openRoom(room.getHostUrl());
   await host.questionText.fill(' ');
-  await host.choices.fill('Yes\nNo');
+  await host.fillChoices(['Yes', 'No']);
   await page.getByLabel('First buzz').check();
   await host.clickButton('Open question');
   await expect(host.dialog).toContainText(/has no text.*No choice is marked as correct.*No player is connected/s);
@@ -110,7 +112,7 @@ test('a blank question without a correct choice in an empty room needs a confirm
   await host.clickButton('Open question');
   await host.clickButton('Open anyway');
   await expect(host.panel).toContainText(/Question 1 · first buzz.*No winner/s);
-  await expect(host.choices).toHaveValue('');
+  await expect.poll(() => host.listChoices()).toEqual(['', '']);
 });
 
 test('two host pages that submit together open one question, and the other keeps its draft', async ({
@@ -143,7 +145,7 @@ test('a zero-width space makes neither a name nor a second player', async ({ hos
   expect((await room.callApi('GET', 'players')).players).toMatchObject([{ player_id: 'Ada' }]);
 });
 
-test('on a phone, a pasted bullet list is previewed, and the countdown and the result are in view', async ({
+test('on a phone, pasted lines become literal choices, and the countdown and the result are in view', async ({
   host,
   page,
   context,
@@ -153,8 +155,12 @@ test('on a phone, a pasted bullet list is previewed, and the countdown and the r
   await joinScriptedPlayers(context, room, [{ playerId: 'Silent' }]);
   await host.openRoom(room.getHostUrl());
   await host.questionText.fill('What is the capital of Australia?');
-  await host.choices.fill('* Sydney\n* *Canberra\n* Perth');
-  await expect(page.locator('#choice-preview li')).toHaveText(['Sydney', '✓ Canberra', 'Perth']);
+  const choices = ['A. Lincoln', 'B. Obama', '*NSYNC'];
+  await host.choiceFields.first().evaluate((input, text) => {
+    const event = Object.assign(new Event('paste', { cancelable: true }), { clipboardData: { getData: () => text } });
+    input.dispatchEvent(event);
+  }, choices.join('\r\n'));
+  await page.getByLabel('Choice 2 is correct').check();
   await page.getByLabel('Time limit').press('Control+a');
   await page.keyboard.type('120');
   await checkLayout(page, 'host-phone-form');
@@ -163,7 +169,10 @@ test('on a phone, a pasted bullet list is previewed, and the countdown and the r
   const countdown = page.locator('#question-progress');
   await expect(countdown).toBeInViewport({ ratio: 0.99 });
   await expect(host.panel.getByRole('heading', { name: 'Australia' })).toBeInViewport();
-  expect((await room.callApi('GET', 'questions/1')).body.correct_choices).toEqual(['Canberra']);
+  expect((await room.callApi('GET', 'questions/1')).body).toMatchObject({
+    prompt: { choices },
+    correct_choices: ['B. Obama'],
+  });
   await room.callApi('PUT', 'questions/1/void', { reason: 'test' });
   await expect(host.verdict).toBeInViewport({ ratio: 0.99 });
 

@@ -54,8 +54,7 @@ test('the host voids an open question, removes a player and ends the quiz', asyn
   const [ada, bo] = [await joinPlayer('Ada'), await joinPlayer('Bo')];
   await room.openQuestion();
   await host.openRoom(room.getHostUrl());
-  await host.clickButton('End quiz');
-  await host.clickButton('End quiz');
+  await host.endQuiz();
   await expect(host.dialog.getByRole('alert')).toHaveText('A question is still open. Wait for its result, or void it.');
   await host.clickButton('Cancel');
   await host.clickButton('Void question 1');
@@ -72,8 +71,7 @@ test('the host voids an open question, removes a player and ends the quiz', asyn
   await expect(page.locator('#players li').last()).toContainText('Boleft');
   await bo.reloadPage();
 
-  await host.clickButton('End quiz');
-  await host.clickButton('End quiz');
+  await host.endQuiz();
   await expect(ada.outcome).toContainText('Quiz over');
   await expect(host.summary).toContainText('all results are final');
   await expect(host.questionText).toBeHidden();
@@ -139,4 +137,51 @@ test('a player without an accepted answer can be disqualified', async ({ host, c
   await host.clickButton('Disqualify…');
   await host.submitReason('Late claim');
   await expect(host.verdict).toContainText('Silent was disqualified');
+});
+
+test('an open evidence dialog follows a judgement from another tab', async ({ host, context, room }) => {
+  await joinScriptedPlayers(context, room, [{ playerId: 'Ada', reactionMs: 0 }]);
+  await host.openRoom(room.getHostUrl());
+  await room.openQuestion();
+  await host.getAnswerRow('Ada').click();
+  await expect(host.dialog).toContainText('Wins this question');
+  await room.openQuestion();
+  await room.callApi('PUT', 'questions/1/disqualifications/Ada', { reason: 'Other tab' });
+  await expect(host.dialog).toContainText('The host disqualified this player: “Other tab”');
+  await expect(host.dialog).not.toContainText('Wins this question');
+  await expect(host.dialog.getByRole('button')).toHaveText(['Close']);
+});
+
+test('a late answer reaches the row with the verdict, and "End quiz" warns of it', async ({
+  host,
+  page,
+  room,
+  joinPlayer,
+}) => {
+  const ada = await joinPlayer('Ada');
+  await ada.page.evaluate(() => {
+    const { send } = WebSocket.prototype;
+    WebSocket.prototype.send = function (data) {
+      if (JSON.parse(`${data}`).type !== 'answer') return send.call(this, data);
+      Reflect.set(window, 'sendAnswer', () => send.call(this, data));
+    };
+  });
+  await room.openQuestion();
+  await ada.tapBuzzer(0);
+  await room.callApi('POST', 'questions/1/close');
+  await host.openRoom(room.getHostUrl());
+  // With the clock stopped, no cached row expires.
+  await page.evaluate((timeMs) => void (performance.now = () => timeMs), await page.evaluate(() => performance.now()));
+  await expect(host.getAnswerRow('Ada')).toContainText('No response had arrived');
+  await host.clickButton('End quiz');
+  await expect(host.dialog).toBeVisible();
+
+  await ada.page.evaluate(() => Reflect.get(window, 'sendAnswer')());
+  await expect(host.verdict).toContainText('which would have won');
+  await expect(host.getAnswerRow('Ada')).toContainText('arrived after the question had closed');
+  await host.clickButton('End quiz');
+  await expect(host.dialog).toContainText(/Question 1: nobody won, but a late answer would have.*have changed/s);
+  await checkLayout(page, 'host-end-warning');
+  await host.clickButton('End quiz anyway');
+  await expect(host.summary).toContainText('all results are final');
 });

@@ -18,10 +18,39 @@ function restoreReplies(page) {
   return page.evaluate(() => Reflect.set(window, 'fault', undefined));
 }
 
+/**
+ * Releases the held refresh, if any, and waits until the next one is blocked at its request for the standings.
+ * @param {Page} page
+ */
+function holdNextRefresh(page) {
+  return page.evaluate(
+    () =>
+      new Promise((onHeld) => {
+        Reflect.set(window, 'onRefreshHeld', onHeld);
+        Reflect.get(window, 'releaseRefresh')?.();
+      }),
+  );
+}
+
+/** @param {Page} page */
+function releaseRefresh(page) {
+  return page.evaluate(() => {
+    Reflect.set(window, 'onRefreshHeld', undefined);
+    Reflect.get(window, 'releaseRefresh')();
+  });
+}
+
 test.beforeEach(({ page }) =>
   page.addInitScript(() => {
     const sendRequest = fetch;
     window.fetch = async (url, options) => {
+      const onRefreshHeld = Reflect.get(window, 'onRefreshHeld');
+      if (onRefreshHeld && `${url}`.includes('/standings')) {
+        await new Promise((resolve) => {
+          Reflect.set(window, 'releaseRefresh', resolve);
+          onRefreshHeld();
+        });
+      }
       const fault = Reflect.get(window, 'fault');
       if (!fault || !(fault.isActive ||= options?.method === fault.method)) {
         const response = await sendRequest(url, options);
@@ -74,6 +103,38 @@ test('a question that never arrived stays in the form, and opens only when the h
   await host.clickButton('Open question');
   await host.clickButton('Open anyway');
   await expect(host.panel).toContainText(/Question 2.*Not sent/s);
+});
+
+test('a refresh that began before a failed write does not hide its error', async ({ host, page, room }) => {
+  await host.openRoom(room.getHostUrl());
+  await host.clickButton('Open question');
+  await expect(host.dialog).toBeVisible();
+  await holdNextRefresh(page);
+  await page.evaluate(() => {
+    const sendRequest = fetch;
+    window.fetch = async (url, options) =>
+      options?.method === 'PUT' ? new Response('<h1>Error</h1>', { status: 500 }) : sendRequest(url, options);
+  });
+  await host.clickButton('Open anyway');
+  await expect(page.getByRole('alert')).toContainText('did not confirm question 1');
+
+  await holdNextRefresh(page);
+  await expect(page.getByRole('alert')).toContainText('did not confirm question 1');
+  await releaseRefresh(page);
+  await expect(page.getByRole('alert')).toHaveCount(0);
+});
+
+test('a button is disabled while it would ignore a click', async ({ host, page, room }) => {
+  await host.openRoom(room.getHostUrl());
+  await host.clickButton('End quiz');
+  await expect(host.dialog).toBeVisible();
+  await holdNextRefresh(page);
+  await host.clickButton('Cancel');
+  await expect(page.locator('#close-room')).toBeDisabled();
+
+  await releaseRefresh(page);
+  await host.endQuiz();
+  await expect(host.summary).toContainText('all results are final');
 });
 
 test('repeating "Create room" after a lost reply creates one room', async ({ host, page, room }) => {

@@ -16,7 +16,7 @@ const PLAYERS = ['Ada', 'Bo', 'Christopher Montgomery-Smith'].map((playerId) => 
  */
 async function playQuestions(room, winnerIds) {
   for (const winnerId of winnerIds) {
-    await room.openQuestion({ correct_choices: [winnerId] });
+    await room.openQuestion({ correct_choices: [winnerId], points: { win: 1 } });
     await room.waitForRuling();
   }
 }
@@ -30,14 +30,21 @@ test('the standings follow rulings and judgements, and name the winner of the qu
   await joinScriptedPlayers(context, room, PLAYERS);
   await host.openRoom(room.getHostUrl());
   await playQuestions(room, ['Bo', 'Ada', 'Bo']);
-  await expect(page.locator('#standings li')).toHaveText([/^1\.Bo.*2 wins/, /^2\.Ada.*1 win/, /^3\.Chris.*0 wins/]);
+  await expect(page.locator('#standings li')).toHaveText([
+    /^1\.Bo.*2 points/,
+    /^2\.Ada.*1 point/,
+    /^3\.Chris.*0 points/,
+  ]);
   await checkLayout(page, 'host-standings');
+  // With the clock stopped, no periodic reread can update the list of questions.
+  await page.evaluate((timeMs) => void (performance.now = () => timeMs), await page.evaluate(() => performance.now()));
   await room.callApi('PUT', 'questions/3/disqualifications/Bo', { reason: 'test' });
-  await expect(page.locator('#lead')).toHaveText('2 players share the lead with 1 win each.');
+  await expect(page.locator('#lead')).toHaveText('The lead is shared, with 1 point each.');
 
   await room.callApi('PUT', 'questions/1/void', { reason: 'test' });
+  await expect(page.locator('#questions li').last()).toContainText('Voided');
   await room.callApi('POST', 'close');
-  await expect(page.locator('#lead')).toHaveText('Ada won the quiz with 1 win.');
+  await expect(page.locator('#lead')).toHaveText('Ada won the quiz with 1 point.');
   await expect(host.panel).not.toContainText('or to disqualify');
   await page.setViewportSize(PHONE_VIEWPORT);
   await expect(page.locator('#lead')).toBeInViewport();
@@ -52,7 +59,7 @@ test('the standings count questions that are too old to be listed', async ({ hos
 
   await host.openRoom(room.getHostUrl());
   await expect(page.locator('#questions li')).toHaveCount(100);
-  await expect(page.locator('#lead')).toHaveText('Bo leads with 1 win.');
+  await expect(page.locator('#lead')).toHaveText('Bo leads with 1 point.');
   await host.clickButton('Show earlier questions');
   await expect(page.locator('#questions li').last()).toContainText('Bo won');
 });

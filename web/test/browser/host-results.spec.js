@@ -25,7 +25,7 @@ test('a player on a slow link with the faster tap wins a round run from the host
   await expect(host.summary).toContainText('2 players connected');
 
   await host.questionText.fill('What is the capital of Australia?');
-  await host.choices.fill('Sydney\n*Canberra');
+  await host.fillChoices(['Sydney', 'Canberra'], 'Canberra');
   await page.getByLabel('Time limit').press('Control+a'); // In Firefox, fill() appends to a number field.
   await page.keyboard.type('60');
   await host.clickButton('Open question');
@@ -97,7 +97,7 @@ test('refused, silent and excluded players, ties, flags and evidence are explain
   await expect(host.getAnswerRow('Early')).toContainText('refusedFalse start');
   await expect(host.getAnswerRow('Silent')).toContainText('No response');
   await expect(host.getAnswerRow('Excluded')).toContainText('Not in this question');
-  await expect(host.getAnswerRow('Tom')).toContainText('✗ Perthtie');
+  await expect(host.getAnswerRow('Tom')).toContainText(/✗ Perth.*tie/);
   await expect(host.panel).toContainText('Equal times are ordered by a fixed draw');
   await checkLayout(page, 'host-explanations');
   await host.getAnswerRow('Cheat').click();

@@ -38,7 +38,12 @@ const fixtures = {
 const test = baseTest.extend(fixtures);
 test.use(ACCEPT_CERTIFICATE_OPTIONS);
 
-const BUZZER_QUESTION = { answer_window_ms: 10_000, close_after: { answer_count: 1, trailing_ms: 0 } };
+/** The size of the prompt shows which TLS connection is the main one. */
+const BUZZER_QUESTION = {
+  prompt: 'Ready?'.padEnd(2000),
+  answer_window_ms: 10_000,
+  close_after: { answer_count: 1, trailing_ms: 0 },
+};
 
 /** A stall of both connections of one player counts as their departure, so a test of the reconnect needs a page without a standby. */
 function dropStandbyJoins() {
@@ -58,12 +63,17 @@ for (const [proxyName, startProxy] of Object.entries({ nginx: startNginx, HAProx
       const proxy = startProxy(directory, site.address, nodeAddresses);
       stopProxy = () => stopProcess(proxy).then(() => rmSync(directory, { recursive: true }));
       site.link.oneWayDelayMs = 0;
+      site.link.acceptNewConnections();
       await expect(async () => expect((await page.goto(`${site.url}/readyz`))?.status()).toBe(200)).toPass();
     });
 
     test.afterEach(() => stopProxy());
 
-    for (const fault of ['a pause of their node', 'a stall of their only connection']) {
+    for (const fault of [
+      'a pause of their node',
+      'a stall of their only connection',
+      'a stall of all but their standby',
+    ]) {
       test(`the faster player wins on a 900 ms link after ${fault}`, async ({
         page,
         cluster,
@@ -71,17 +81,22 @@ for (const [proxyName, startProxy] of Object.entries({ nginx: startNginx, HAProx
         room,
         openPhone,
       }) => {
-        if (fault.includes('stall')) await page.addInitScript(dropStandbyJoins);
+        if (fault.includes('only')) await page.addInitScript(dropStandbyJoins);
         const fast = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('fast', site.url));
         const nodeId = fast.receivedMessages.find(({ type }) => type === 'welcome')?.node;
         const [mainNode] = cluster.nodes.filter((node) => node.node_id === nodeId);
         const slow = await openPhone(await room.createJoinUrl('slow', `https://${site.address}`));
+        if (fault.includes('standby')) {
+          await expect.poll(() => fast.receivedMessages.filter(({ type }) => type === 'welcome').length).toBe(2);
+        }
+        const stallMainConnection = site.link.watchBusiestConnection();
         await room.openQuestion(BUZZER_QUESTION);
         await fast.buzzer.hover();
 
         site.link.oneWayDelayMs = 450;
         if (fault.includes('pause')) process.kill(mainNode.pid, 'SIGSTOP');
-        else site.link.stallOpenConnections();
+        else if (fault.includes('only')) site.link.stallOpenConnections();
+        else stallMainConnection();
         try {
           await page.waitForTimeout(300);
           await fast.buzzer.click();
@@ -90,6 +105,8 @@ for (const [proxyName, startProxy] of Object.entries({ nginx: startNginx, HAProx
 
           await expect(slow.winner).toContainText('fast', { timeout: 30_000 });
           await expect(fast.outcome).toContainText('You won!', { timeout: 30_000 });
+          const answers = fast.sentMessages.filter(({ type }) => type === 'answer');
+          expect(answers.length, 'the answer was sent again').toBeGreaterThan(1);
           expect(fast.socketUrls).toContainEqual(expect.stringContaining('/v1/play?node='));
         } finally {
           process.kill(mainNode.pid, 'SIGCONT');

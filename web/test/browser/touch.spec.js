@@ -159,3 +159,48 @@ test('a touch during a scroll answers only if the browser generates a click', as
 
   expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Eight' }]);
 });
+
+test('a touch that stops a fling does not answer, and the next tap does', async ({ room, browserName }) => {
+  test.skip(browserName !== 'chromium', 'Only Chromium turns scripted touches into gestures.');
+  await phone.setViewport({ ...PHONE_VIEWPORT, hasTouch: true, isMobile: true });
+  await expect.poll(() => phone.$eval('#connection', (element) => element.textContent)).toBe('Connected');
+  await room.openQuestion({ ...LONG_QUESTION, answer_window_ms: 30_000 });
+  await waitForControl();
+  // The whole fling stays inside the first choice.
+  await phone.$eval('button.choice', (element) => void (element.style.height = '20000px'));
+  await phone.waitForSelector('body.scrollable');
+  await phone.evaluate(() => scrollTo(0, 1000));
+  const session = await phone.createCDPSession();
+  /** @type {(type: 'touchStart' | 'touchMove' | 'touchEnd', y?: number, timestamp?: number) => Promise<unknown>} */
+  const sendTouch = (type, y, timestamp) =>
+    session.send('Input.dispatchTouchEvent', { type, touchPoints: y ? [{ x: 180, y }] : [], timestamp });
+
+  // Explicit timestamps make the fling's velocity, and so its duration, independent of the machine's speed.
+  const startSeconds = Date.now() / 1000;
+  await sendTouch('touchStart', 500, startSeconds);
+  for (let step = 1; step <= 5; step++) await sendTouch('touchMove', 500 - 80 * step, startSeconds + 0.005 * step);
+  await sendTouch('touchEnd', undefined, startSeconds + 0.03);
+  await phone.waitForFunction(() => scrollY > 1600);
+  await sendTouch('touchStart', 300);
+  await sleep(80);
+  await sendTouch('touchEnd');
+  await sleep(600); // Outlasts the SDK's wait for a click.
+  expect(await phone.$$('.choice:enabled')).toHaveLength(8);
+  const { x, y } = await waitForControl('.choice:last-child');
+  await phone.touchscreen.tap(x, y);
+
+  expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Eight' }]);
+});
+
+test('with nothing to scroll, a touch that slips inside a choice answers, and one that leaves it does not', async ({
+  room,
+}) => {
+  await room.openQuestion({ prompt: { text: 'Which?', choices: ['One', 'Two'] }, answer_window_ms: 30_000 });
+  await swipeUp(await waitForControl(), 0);
+  const { x, y } = await waitForControl('.choice:last-child');
+  await phone.touchscreen.touchStart(x, y);
+  for (const distancePx of [16, 40]) await phone.touchscreen.touchMove(x + distancePx, y);
+  await phone.touchscreen.touchEnd();
+
+  expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Two' }]);
+});

@@ -10,9 +10,9 @@ import { createInterface } from 'node:readline';
 import { after, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { readTransactions } from '../../../examples/prize-show/ledger.js';
-import { ReviewQueue } from '../../../examples/prize-show/reviews.js';
 import { Cluster, REPOSITORY_DIRECTORY } from '../browser/support/cluster.js';
-import { installExample, listPendingReviews, runCommand } from './installation.js';
+import { startApprover } from './approver.js';
+import { installExample, runCommand } from './installation.js';
 /** @import { Player } from '../../sdk/index.js' */
 
 const ROOM_COUNT = 200;
@@ -39,7 +39,6 @@ after(() => rmSync(workDirectory, { recursive: true }));
 const exampleDirectory = installExample(workDirectory);
 const stateDirectory = join(exampleDirectory, 'state');
 const ledgerPath = join(stateDirectory, 'ledger.jsonl');
-const reviewQueue = new ReviewQueue(stateDirectory);
 const { resolve: resolvePackage } = createRequire(join(exampleDirectory, 'main.js'));
 /** @type {typeof import('../../sdk/index.js')} */
 const { joinRoom } = await import(resolvePackage('@fairbuzz/sdk'));
@@ -119,13 +118,13 @@ async function playShow(cluster, signal) {
   const urls = cluster.nodes.map((node) => node.http_url);
   const host = new HostClient({ urls, apiKey: cluster.apiKey });
   const audience = new Audience(urls.map((url) => `${url.replace('http', 'ws')}/v1/play`));
+  const approver = startApprover(stateDirectory);
   let backend = startBackend(audience);
 
   /** @param {() => boolean} predicate */
   async function waitUntil(predicate) {
     while (!predicate()) {
       assert.equal(backend.exitCode, null, 'the backend exited');
-      for (const { review_id } of listPendingReviews(stateDirectory)) reviewQueue.saveDecision(review_id, 'approve');
       await sleep(5, undefined, { signal });
     }
   }
@@ -158,6 +157,7 @@ async function playShow(cluster, signal) {
   } finally {
     backend.kill('SIGKILL');
     for (const player of audience.players.values()) player.close();
+    await approver.terminate();
   }
 }
 

@@ -4,7 +4,7 @@ import { generateKeyPairSync, sign } from 'node:crypto';
 import { readFileSync } from 'node:fs';
 import { test } from 'node:test';
 import { verifyCertificate, verifyRuling } from '../../host-client/index.js';
-import { computeDigest } from '../../host-client/ruling-digest.js';
+import { computeDigest, computeShowDigest } from '../../host-client/ruling-digest.js';
 
 const { publicKey, privateKey } = generateKeyPairSync('ed25519');
 const KEY_SET = { keys: [/** @type {any} */ ({ ...publicKey.export({ format: 'jwk' }), kid: 'k1' })] };
@@ -33,6 +33,28 @@ function createCertificate(headerOverrides = {}, key = privateKey) {
 
 test('accepts a signed ruling, also with a trailing line end', async () => {
   assert.deepEqual(await verifyRuling(`${createCertificate()}\r\n`, KEY_SET, RULING), CLAIMS);
+});
+
+test("a show's digest equals one that was computed from docs/protocol.md, in rooms and in partitions", async () => {
+  const ranking = [
+    {
+      rank: 1,
+      player_id: 'é',
+      room_id: 'r2',
+      reaction_us: 100,
+      choice: 'x',
+      correct: false,
+      flags: ['unexplained_delay'],
+    },
+    { rank: 2, player_id: 'c', room_id: 'r1', reaction_us: 200, choice: 'y', correct: true, flags: [] },
+    { rank: 3, player_id: 'b', room_id: 'r2', reaction_us: 200, choice: null, correct: false, flags: [] },
+  ];
+  const header = { show_id: 's', question: 1, cutoff_us: 500, winner: 'c', ranked_count: 3 };
+  const ruling = /** @type {any} */ ({ ...header, close_reason: 'deadline', winner_verified: true, ranking });
+  const expectedDigest = '182614e82428989bcee8e98abc8186c9afbea1e6fa072bb4803e2e111e00bb4d';
+  assert.equal(await computeShowDigest(ruling), expectedDigest);
+  ruling.ranking = ranking.map(({ room_id, ...entry }) => ({ ...entry, partition: room_id === 'r1' ? 0 : 1 }));
+  assert.equal(await computeShowDigest(ruling), expectedDigest);
 });
 
 test('accepts typ as a full media type', async () => {

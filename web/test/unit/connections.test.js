@@ -84,7 +84,7 @@ test('hedges 1.5 s after an answer without a reply, and resends the same answer 
   browser.advanceTime(1500);
   assert.equal(browser.sockets.length, 2);
   const hedgeSocket = browser.getLastSocket().acceptJoin();
-  browser.advanceTime(1000);
+  browser.advanceTime(1500);
   hedgeSocket.deliver({ type: 'receipt', question: 1, reaction_us: 200_000 });
   browser.advanceTime(3000);
   const [answer] = socket.getSent('answer');

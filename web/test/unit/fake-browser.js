@@ -199,8 +199,11 @@ export class FakeBrowser {
       pass: [],
       receipt: [],
       refusal: [],
+      recap: [],
       ruling: [],
       judgement: [],
+      standings: [],
+      message: [],
       error: [],
     };
     for (const [name, payloads] of /** @type {[keyof PlayerEvents, unknown[]][]} */ (Object.entries(events))) {

@@ -13,7 +13,7 @@ async function startEndlessFeed(context) {
   const node = await startFakeNode(context, ({ path, query }) =>
     path === '/v1/feeds' ? { body: { partitions: ['0'] } } : createPage(query.after),
   );
-  return new HostClient({ urls: [node.url], apiKey: 'key' });
+  return new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 });
 }
 
 for (const isCommitted of [false, true]) {
@@ -39,6 +39,29 @@ for (const isCommitted of [false, true]) {
   });
 }
 
+test('with archived, asks for archived events and refuses those of a node that ignores the parameter', async (context) => {
+  let feedReadCount = 0;
+  const node = await startFakeNode(context, ({ path, query }) => {
+    if (path === '/v1/feeds') return { body: { partitions: ['0'] } };
+    const { body } = createPage(query.after);
+    return { body: ++feedReadCount === 1 ? { ...body, archived_position: 1 } : body };
+  });
+  /** @type {string[]} */
+  const cursors = [];
+
+  const consumer = consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 }), {
+    archived: true,
+    handlePage: (_, page) => cursors.push(page.cursor),
+    onError(error) {
+      throw error;
+    },
+  });
+
+  await assert.rejects(consumer, /ignores archived/);
+  assert.deepEqual(cursors, ['1']);
+  assert.equal(node.requests.at(-1)?.query.archived, 'true');
+});
+
 test('without loadCursor, a handler error ends the consumer and repeats no page', async (context) => {
   const handlePage = context.mock.fn(() => Promise.reject(new Error('connection reset')));
   await assert.rejects(consumeFeed(await startEndlessFeed(context), { handlePage }), /connection reset/);
@@ -54,7 +77,7 @@ test('after a restore, keeps the newer cursor, reports it once and follows the n
   /** @type {string[]} */
   const calls = [];
 
-  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 }), {
     cursors: new Map([['0', '9']]),
     signal: controller.signal,
     onRestore: (partition, cursor) => calls.push(`restore ${partition} ${cursor}`),
@@ -78,7 +101,7 @@ test('continues at resume_cursor, and passes the saved cursor to the handler', a
   /** @type {string[]} */
   const calls = [];
 
-  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 }), {
     loadCursor: () => '9',
     signal: controller.signal,
     onRestore: (_, cursor) => calls.push(`restore ${cursor}`),
@@ -102,7 +125,7 @@ test('reports each of two restores of a partition once', async (context) => {
   const reportedCursors = [];
   let pageCount = 0;
 
-  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+  await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 }), {
     cursors: { 0: '9' },
     signal: controller.signal,
     onRestore: (_, cursor) => reportedCursors.push(cursor),
@@ -116,7 +139,7 @@ test('reports each of two restores of a partition once', async (context) => {
 
 test('rejects for a wrong API key and for unusable cursors', async (context) => {
   const node = await startFakeNode(context, () => createProblem(401, 'unauthorized'));
-  const host = new HostClient({ urls: [node.url], apiKey: 'key' });
+  const host = new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 });
   await assert.rejects(consumeFeed(host, { handlePage() {} }), { code: 'unauthorized' });
   const cursors = /** @type {any} */ (Promise.resolve({}));
   await assert.rejects(consumeFeed(host, { handlePage() {}, cursors }), /cursors must be/);
@@ -132,7 +155,7 @@ for (const options of [{ cursors: { 7: '9' } }, { loadCursor: () => '9', listSav
     /** @type {string[]} */
     const positions = [];
 
-    await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key' }), {
+    await consumeFeed(new HostClient({ urls: [node.url], apiKey: 'key', attemptTimeoutMs: 30_000 }), {
       ...options,
       signal: controller.signal,
       onRestore(partition, cursor) {

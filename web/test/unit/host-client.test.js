@@ -6,7 +6,8 @@ import { createProblem, startFakeNode } from './fake-node.js';
 
 /** @param {{url: string}[]} nodes */
 function createHost(nodes, options = {}) {
-  return new HostClient({ urls: nodes.map((node) => node.url), apiKey: 'key\r\n', ...options });
+  const urls = nodes.map((node) => node.url);
+  return new HostClient({ urls, apiKey: 'key\r\n', attemptTimeoutMs: 30_000, ...options });
 }
 
 test('fails over after a reset, a timeout, 502 and 503, with one idempotency key, and stays there', async (context) => {
@@ -17,7 +18,10 @@ test('fails over after a reset, a timeout, 502 and 503, with one idempotency key
     startFakeNode(context, () => createProblem(503, 'unavailable')),
     startFakeNode(context, () => ({ status: 201, body: { room_id: 'r1' } })),
   ]);
-  const host = createHost(nodes, { attemptTimeoutMs: 2000 });
+  /** @type {typeof fetch} Only the request that hangs can time out, however slow the others are. */
+  const sendRequest = (url, init) =>
+    fetch(url, `${url}`.startsWith(`${nodes[1].url}/`) ? init : { ...init, signal: null });
+  const host = createHost(nodes, { attemptTimeoutMs: 4000, fetch: sendRequest });
 
   assert.deepEqual(await host.createRoom(), { room_id: 'r1' });
   await host.createRoom();
@@ -55,7 +59,7 @@ test('retries at other nodes while the Retry-After of the last node runs', async
 for (const date of ['Fri, 31 Dec 2100 23:59:59 GMT', 'Fri Dec 31 23:59:59 2100']) {
   test(`sends no retry if Retry-After is ${date}`, async (context) => {
     const node = await startFakeNode(context, () => ({ status: 503, headers: { 'retry-after': date } }));
-    await assert.rejects(createHost([node], { attemptTimeoutMs: 30_000 }).createRoom(), { status: 503 });
+    await assert.rejects(createHost([node]).createRoom(), { status: 503 });
     assert.equal(node.requests.length, 1);
   });
 }
@@ -213,17 +217,20 @@ test('waits for a ruling and joins its pages', async (context) => {
   assert.deepEqual((await host.waitForRuling('r1', 1)).ranking, ['a', 'b', 'c']);
 });
 
-test('a bulk opening ends at its timeout with the results so far', async (context) => {
+test('a bulk opening ends at its timeout with the results so far', { timeout: 60_000 }, async (context) => {
   const rooms = ['r0', 'r1'].map((room_id) => ({ room_id, question: 1 }));
   const results = rooms.map((room, index) => ({ ...room, status: [201, 503][index] }));
-  const endMs = performance.now() + 2000;
+  const timeoutMs = 3_600_000;
+  const getRealTimeMs = performance.now.bind(performance);
   const node = await startFakeNode(context, (_, index) => {
-    if (performance.now() > endMs) return 'hang';
+    if (index > 1) return 'hang';
+    // The first retry takes all but 2 s of timeoutMs. A next one with a timeout of its own would hang for an hour.
+    if (index === 1) context.mock.method(performance, 'now', () => getRealTimeMs() + timeoutMs - 2000);
     return { body: { results: index === 0 ? results : results.slice(1) } };
   });
+  const host = createHost([node], { timeoutMs, attemptTimeoutMs: timeoutMs });
 
-  assert.deepEqual(await createHost([node], { timeoutMs: 3500 }).openQuestions(rooms, { prompt: 'Go' }), results);
-  assert.ok(performance.now() < endMs + 3000);
+  assert.deepEqual(await host.openQuestions(rooms, { prompt: 'Go' }), results);
 });
 
 test('a bulk opening does not retry a lost room', async (context) => {
@@ -311,7 +318,7 @@ test('queues requests beyond 256, and sends the queued ones to the node that wor
     startFakeNode(context, () => 'reset'),
     startFakeNode(context, () => ({ status: 204 })),
   ]);
-  const host = createHost(nodes, { attemptTimeoutMs: 30_000 });
+  const host = createHost(nodes);
   await Promise.all(Array.from({ length: 600 }, () => host.createRoom()));
   assert.deepEqual([nodes[0].requests.length, nodes[1].requests.length], [256, 600]);
 });
@@ -330,7 +337,7 @@ test('long polls that time out together are retried as reads, 256 at once', asyn
   const host = createHost([{ url: 'http://node.test' }], {
     fetch: sendRequest,
     attemptTimeoutMs: 50,
-    timeoutMs: 10_000,
+    timeoutMs: 60_000,
   });
 
   const rulings = await Promise.all(Array.from({ length: 600 }, () => host.getRuling('r1', 1, { wait_ms: 10 })));

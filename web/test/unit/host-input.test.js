@@ -1,42 +1,84 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { parseChoices } from '../../pages/host/choice-list.js';
 import { createQuestionBody, listWarnings } from '../../pages/host/question-body.js';
-import { parsePlayerName } from '../../pages/host/text-input.js';
+import { DEFAULT_DRAFT } from '../../pages/host/question-draft.js';
+import { parsePlayerNames } from '../../pages/host/text-input.js';
 
-/** @param {Record<string, string>} fields */
-function createBody(fields) {
-  const draft = { text: 'Capital?', choices: '', window_s: '1.1', mode: 'everyone', ...fields };
-  return JSON.parse(JSON.stringify(createQuestionBody(draft)));
+/**
+ * @param {string} input
+ * @param {string[]} existingIds
+ */
+function parsePlayerName(input, existingIds) {
+  const { names, refusals } = parsePlayerNames([input], existingIds);
+  if (refusals.length > 0) throw refusals[0].error;
+  return names[0];
 }
 
-test('removes the * mark from the prompt, whatever the line endings and blank lines', () => {
-  for (const choices of ['*Rome\nMilan', ' * Rome \r\n\r\nMilan\r\n', '*Rome\rMilan\rMilan']) {
-    assert.deepEqual(createBody({ choices }), {
-      prompt: { text: 'Capital?', choices: ['Rome', 'Milan'] },
-      answer_window_ms: 1100,
-      correct_choices: ['Rome'],
-    });
-  }
-});
+/** @param {object} fields */
+function createBody(fields) {
+  return JSON.parse(
+    JSON.stringify(createQuestionBody({ ...DEFAULT_DRAFT, text: 'Capital?', window_s: '1.1', ...fields })),
+  );
+}
 
-test('builds a buzzer question if there are no choices', () => {
-  assert.deepEqual(createBody({ mode: 'fastest' }), {
-    prompt: { text: 'Capital?' },
+/**
+ * @param {string[]} texts
+ * @param {number[]} correctIndexes
+ */
+function createChoiceBody(texts, correctIndexes) {
+  return createBody({ choices: texts.map((text, index) => ({ text, isCorrect: correctIndexes.includes(index) })) });
+}
+
+test('keeps each choice literal, and the correct one out of the prompt', () => {
+  assert.deepEqual(createChoiceBody(['A. Lincoln', '', ' *NSYNC ', '- 5'], [2]), {
+    prompt: { text: 'Capital?', choices: ['A. Lincoln', '*NSYNC', '- 5'] },
     answer_window_ms: 1100,
-    close_after: { answer_count: 1, trailing_ms: 1000 },
+    correct_choices: ['*NSYNC'],
+    points: { win: 1, correct: 1, speed: 0 },
+    reveal: true,
+    publish: 'immediately',
   });
 });
 
-test('rejects a choice that is empty or too long for an answer', () => {
-  assert.throws(() => createBody({ choices: '*' }), /Choice 1 cannot be blank/);
-  assert.throws(() => createBody({ choices: `${'é'.repeat(64)}\n${'é'.repeat(65)}` }), /Choice 2 is too long/);
+test('builds a buzzer question if there are no choices, in which a buzz alone earns no point', () => {
+  const { prompt, close_after, points } = createBody({ mode: 'fastest' });
+  assert.deepEqual(prompt, { text: 'Capital?' });
+  assert.deepEqual(close_after, { answer_count: 1, trailing_ms: 1000 });
+  assert.deepEqual(points, { win: 1, correct: 0, speed: 0 });
+});
+
+test('sends only the fields of the selected type', () => {
+  const fields = { choices: [{ text: 'Rome', isCorrect: true }], answers: '-12\n', mode: 'fastest' };
+  const bodies = ['text', 'nearest', 'host'].map((kind) => createBody({ ...fields, kind }));
+  assert.deepEqual(
+    bodies.map(({ prompt, grading, correct_choices, close_after }) => [
+      prompt,
+      grading,
+      correct_choices,
+      !!close_after,
+    ]),
+    [
+      [{ text: 'Capital?', input: 'text' }, 'text', ['-12'], true],
+      [{ text: 'Capital?', input: 'number' }, 'nearest', ['-12'], false],
+      [{ text: 'Capital?', input: 'text' }, 'host', undefined, false],
+    ],
+  );
+});
+
+test('rejects a choice or an answer that is missing, repeated or too long', () => {
+  assert.throws(() => createChoiceBody([' '], [0]), /Choice 1 cannot be blank/);
+  assert.throws(() => createChoiceBody(['é'.repeat(64), 'é'.repeat(65)], []), /Choice 2 is too long/);
+  assert.throws(() => createChoiceBody(['Rome', 'Rome '], [0]), /Choice 2 repeats “Rome”/);
+  assert.throws(() => createBody({ kind: 'text' }), /answer is missing/);
+  assert.throws(() => createBody({ kind: 'nearest', answers: '12 km' }), /one number without a unit/);
 });
 
 test('warns only about a probable mistake', () => {
-  assert.deepEqual(listWarnings(createBody({ choices: '*Rome\nMilan' }), 1), []);
+  assert.deepEqual(listWarnings(createChoiceBody(['Rome', 'Milan'], [0]), 1), []);
   assert.deepEqual(listWarnings(createBody({}), 1), []);
-  assert.match(listWarnings(createBody({ choices: '*Rome, Milan' }), 1).join(), /only one choice/);
+  assert.match(listWarnings(createChoiceBody(['Rome, Milan'], [0]), 1).join(), /only one choice/);
+  assert.match(listWarnings(createChoiceBody(['Rome', 'Milan'], [0, 1]), 1).join(), /Every choice/);
+  assert.match(listWarnings(createBody({ text: '\u200b' }), 1).join(), /has no text/);
 });
 
 test('normalizes a player name, and rejects one that looks like an existing one', () => {
@@ -95,109 +137,4 @@ test('keeps the invisible characters that emoji and scripts need, and removes di
   }
   assert.equal(parsePlayerName('\u202eadA', []), 'adA');
   assert.equal(parsePlayerName('Zoe', ['Zoë']), 'Zoe');
-});
-
-test('removes list markers, and marks only a line with a * before or after its marker', () => {
-  const markerLists = [
-    ...[...'*-+–—•◦▪‣⁃·●○■➢\uf0b7o☐'].map((bullet) => [bullet, bullet, bullet]),
-    ...['1. 2. 3.', '1) 2) 3)', '(1) (2) (3)', 'a) b) c)', 'A. B. C.', 'A: B: C:', '(i) (ii) (iii)', 'I. II. III.'].map(
-      (markers) => markers.split(' '),
-    ),
-  ];
-  for (const [first, second, third] of markerLists) {
-    for (const [line, expectedCorrect] of [
-      [`${second} Rome`, undefined],
-      [`${second} *Rome`, ['Rome']],
-      [`*${second} Rome`, ['Rome']],
-      [`* ${second} Rome`, ['Rome']],
-      [`${second} **Rome**`, ['Rome']],
-    ]) {
-      const choices = `  ${first}\tMilan\n${line}\u2028\u200b\n${third}\u00a0Turin\n`;
-      const body = createBody({ choices });
-      assert.deepEqual(
-        [body.prompt.choices, body.correct_choices],
-        [['Milan', 'Rome', 'Turin'], expectedCorrect],
-        choices,
-      );
-    }
-  }
-});
-
-test('a checked box marks a correct choice', () => {
-  for (const choices of ['- [ ] Milan\n- [x] Rome\n- [ ] Turin', '☐ Milan\n☑ Rome\n☐ Turin']) {
-    const body = createBody({ choices });
-    assert.deepEqual([body.prompt.choices, body.correct_choices], [['Milan', 'Rome', 'Turin'], ['Rome']], choices);
-  }
-});
-
-test('keeps the start of a choice that only resembles a list marker', () => {
-  for (const lines of [
-    ['-5', '-10', '+5'],
-    ['- 5', '+ 5'],
-    ['1.5', '2.5'],
-    ['1:30', '2:30'],
-    ['1. Mai', '2. Mai'],
-    ['A. Lincoln', 'J. Adams'],
-    ['A) Cats', 'B) Dogs', 'C) Both A and B'],
-    ['+', '-', '•', '\\'],
-    ['A*', 'B'],
-  ]) {
-    assert.deepEqual(createBody({ choices: `*${lines.join('\n')}` }).prompt.choices, lines);
-  }
-  assert.deepEqual(createBody({ choices: '*\\A. Lincoln\n\\B. Obama\n\\*NSYNC' }).prompt.choices, [
-    'A. Lincoln',
-    'B. Obama',
-    '*NSYNC',
-  ]);
-});
-
-test('warns if most choices are marked as correct, or the text is invisible', () => {
-  assert.match(listWarnings(createBody({ choices: '*Rome\n*Milan' }), 1).join(), /2 of the 2 choices/);
-  assert.match(listWarnings(createBody({ choices: '* Rome\n* Milan\nTurin' }), 1).join(), /2 of the 3 choices/);
-  assert.deepEqual(listWarnings(createBody({ choices: '*Rome\n*Milan\nTurin\nPisa' }), 1), []);
-  assert.match(listWarnings(createBody({ text: '\u200b' }), 1).join(), /has no text/);
-});
-
-for (const input of [
-  '*A. Lincoln / B. Obama / G. Washington',
-  '- 5 / *- 3 / 2',
-  '1. Milan / 2. *Rome / Turin',
-  'A) Cats / B) Dogs / C) *Both A and B',
-  'A) Cats / B) Dogs / C) *A and B',
-  '1. Sydney / 1. *Canberra / 1. Perth',
-  '1. 1, 2, 3 / 2. *2, 4, 6',
-  '1. Mai / 2. *Mai',
-  '-Sydney / -*Canberra',
-]) {
-  test(`keeps the labels of "${input}", and removes the mark`, () => {
-    const lines = input.split(' / ');
-    const body = createBody({ choices: lines.join('\n') });
-    assert.deepEqual(body.prompt.choices, input.replace('*', '').split(' / '));
-    assert.deepEqual(body.correct_choices, [lines.find((line) => line.includes('*'))?.replace('*', '')]);
-    assert.deepEqual(listWarnings(body, 1), []);
-  });
-}
-
-test('warns if a mark or list marker distinguishes the correct choice', () => {
-  for (const input of [
-    'Sydney / *Canberra* / Perth',
-    'Sydney / ***Canberra*** / Perth',
-    'Sydney / *Canberra ✓ / Perth',
-    '- True / * False',
-    '-Sydney / *Canberra / -Perth',
-    '1. Milan / 2. Rome / *Turin',
-  ]) {
-    assert.match(
-      listWarnings(createBody({ choices: input.replaceAll(' / ', '\n') }), 1).join(),
-      /sets the correct/,
-      input,
-    );
-  }
-});
-
-test('merges duplicates for the preview, and keeps a multiplication sign', () => {
-  assert.deepEqual(parseChoices('Rome\n(2)*3\n*Rome'), [
-    { text: 'Rome', isCorrect: true },
-    { text: '(2)*3', isCorrect: false },
-  ]);
 });

@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { describeEvidence } from '../../pages/host/evidence-text.js';
 import { describeMissingWinner, describeVerification } from '../../pages/host/result-text.js';
 import { groupRooms } from '../../pages/host/room-order.js';
-import { computeStandings, describeLead } from '../../pages/host/standings.js';
+import { describeLead } from '../../pages/shared/standings-text.js';
 
 const BUZZER = { close_after: { answer_count: 1, trailing_ms: 1000 } };
 const ANSWER = { reaction_us: 300_000, round_trip_us: 350_000 };
@@ -140,20 +140,14 @@ test('a verdict without a winner gives the cause', () => {
   );
 });
 
-test('standings share ranks, count doubtful wins, and include a winner who is not listed', () => {
-  const states = [
-    ...['bo', null, 'unlisted', 'bo'].map((winner) => createState({ winner })),
-    createState({ winner: 'unlisted', winner_flags: ['unexplained_delay'] }),
-    { open: true },
-  ];
-  const standings = computeStandings(states, ['ada', 'bo']);
-  assert.deepEqual(standings, [
-    { playerId: 'bo', rank: 1, winCount: 2, doubtfulCount: 0 },
-    { playerId: 'unlisted', rank: 1, winCount: 2, doubtfulCount: 1 },
-    { playerId: 'ada', rank: 3, winCount: 0, doubtfulCount: 0 },
-  ]);
-  assert.equal(describeLead(standings, true).text, '2 players tied for first place with 2 wins each.');
-  assert.equal(describeLead(computeStandings([], ['ada']), true).text, 'Nobody won a question.');
+test('the lead is named only if one player has it, with points', () => {
+  const [ada, bo] = ['ada', 'bo'].map((player_id) => ({ rank: 1, player_id, points: 2 }));
+  assert.deepEqual(describeLead([ada, { ...bo, rank: 2 }], true), {
+    leaderId: 'ada',
+    text: ' won the quiz with 2 points.',
+  });
+  assert.deepEqual(describeLead([ada, bo], false), { leaderId: '', text: 'The lead is shared, with 2 points each.' });
+  assert.deepEqual(describeLead([{ ...ada, points: 0 }], true), { leaderId: '', text: 'Nobody scored.' });
 });
 
 test('rooms without a date come last, and the limit keeps the running and the newest ones', () => {

@@ -82,7 +82,14 @@ class ScenarioRunner {
         });
       }
       case 'ping':
-        return socket.deliver({ type: 'ping', id: 1, next_ms: Number(args[0]) });
+        return socket.deliver({
+          type: 'ping',
+          id: 1,
+          next_ms: Number(args[0]),
+          standby_permit: args[1] && args[1] === 'permit=true',
+        });
+      case 'timeouts':
+        return socket.deliver({ type: 'timeouts', reply_ms: Number(args[0]), promotion_ms: Number(args[1]) });
       case 'move':
         return socket.deliver({ type: 'move', endpoints: parseEndpoints(args[0]) });
       case 'close':

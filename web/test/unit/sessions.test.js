@@ -66,6 +66,7 @@ test('a leave is stated in a frame, as the join promises', (context) => {
 
   assert.equal(socket.getSent('leave').length, 1);
   assert.equal(socket.getSent('join')[0].explicit_leave, true);
+  assert.equal(socket.getSent('join')[0].accepts_timeouts, true);
 });
 
 for (const [reason, expectedState] of [
@@ -91,6 +92,20 @@ test('emits a judgement only if its judgement_count is the highest of its questi
   }
   const keys = events.judgement.map(({ question, judgement_count }) => `${question}:${judgement_count}`);
   assert.deepEqual(keys, ['1:2', '2:1', '1:3']);
+});
+
+test('emits standings only if they are the newest of their room or show', (context) => {
+  const { player, socket, events } = new FakeBrowser(context).joinPlayer();
+  for (const key of ['2:0:', '1:5:', '2:0:', '2:1:', '1:0:show', '2:1:', '3:1:']) {
+    const [question, count, showId] = key.split(':');
+    socket.deliver({ type: 'standings', question: +question, judgement_count: +count, show_id: showId || undefined });
+  }
+  const keys = events.standings.map(({ question, judgement_count, show_id }) => [question, judgement_count, show_id]);
+  assert.deepEqual(
+    keys.map((key) => key.join(':')),
+    ['2:0:', '2:1:', '1:0:show', '3:1:'],
+  );
+  assert.equal(player.standings, events.standings.at(-1));
 });
 
 test('getRound restores the prompt, choice and late refusal from a recap', (context) => {

@@ -171,3 +171,13 @@ for (const offsetMs of [-284, 3000]) {
     assert.equal(events.answer[0].reaction_us, 500_000);
   });
 }
+
+test('measures from the prompt event without a document and animation frames', (context) => {
+  const browser = new FakeBrowser(context);
+  Object.assign(globalThis, { document: undefined, requestAnimationFrame: undefined });
+  const { player, socket, events } = browser.joinPlayer();
+  socket.deliverPrompt();
+  browser.advanceTime(200);
+  player.answer(browser.createInputEvent());
+  assert.equal(events.answer[0].reaction_us, 200_000);
+});

@@ -1,9 +1,10 @@
-import { spawn } from 'node:child_process';
+import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync } from 'node:fs';
 import { mkdtemp, readFile, rm } from 'node:fs/promises';
 import { tmpdir } from 'node:os';
 import { join } from 'node:path';
+import { promisify } from 'node:util';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect } from '@playwright/test';
 import { getClusterBasePort } from './ports.js';
@@ -54,6 +55,16 @@ export class Cluster {
   async stop() {
     await Promise.all(this.#processes.map(stopProcess));
     await rm(this.#dataDirectory, { recursive: true });
+  }
+
+  /**
+   * Returns the secret of a new API key, which the nodes load within 2 s.
+   * @param {string} keyId
+   * @param {string[]} options
+   */
+  async addKey(keyId, ...options) {
+    const args = ['keys', 'add', keyId, '--keys-file', join(this.#dataDirectory, 'keys/client-keys.json'), ...options];
+    return (await promisify(execFile)(join(REPOSITORY_DIRECTORY, 'bin/fairbuzz'), args)).stdout.trim();
   }
 
   /** @param {ClusterNode} node */

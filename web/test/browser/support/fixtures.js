@@ -17,6 +17,7 @@ const CLUSTER_START_TIMEOUT_MS = 180_000;
  * @property {boolean} isStorageBlocked Whether every access to Web Storage throws, as with cookies blocked.
  * @property {Room} room
  * @property {HostPage} host The host page in `page`, not yet opened.
+ * @property {() => Promise<PlayerPage>} createPhone Opens a blank page in a new browser profile.
  * @property {(joinUrl: string) => Promise<PlayerPage>} openPhone Joins from a new browser profile.
  * @property {(playerId: string, origin?: string) => Promise<PlayerPage>} joinPlayer Joins `room` from a new profile.
  * @property {() => Promise<LinkProxy>} startLinkProxy Starts a proxy to the first node.
@@ -57,10 +58,10 @@ const fixtures = {
     await use(new Room(cluster, (await cluster.callApi('POST', 'rooms', {})).room_id));
   },
   host: ({ page }, use) => use(new HostPage(page)),
-  openPhone: async ({ browser, browserName, pageErrors, isStorageBlocked }, use) => {
+  createPhone: async ({ browser, browserName, pageErrors, isStorageBlocked }, use) => {
     /** @type {Playwright.BrowserContext[]} */
     const contexts = [];
-    await use(async (joinUrl) => {
+    await use(async () => {
       const context = await browser.newContext({
         viewport: PHONE_VIEWPORT,
         hasTouch: true,
@@ -69,10 +70,11 @@ const fixtures = {
       contexts.push(context);
       if (isStorageBlocked) await context.addInitScript(blockStorage);
       context.on('weberror', (event) => pageErrors.push(event.error()));
-      return (await PlayerPage.create(await context.newPage())).joinRoom(joinUrl);
+      return PlayerPage.create(await context.newPage());
     });
     await Promise.all(contexts.map((context) => context.close()));
   },
+  openPhone: ({ createPhone }, use) => use(async (joinUrl) => (await createPhone()).joinRoom(joinUrl)),
   joinPlayer: async ({ room, openPhone }, use) => {
     await use(async (playerId, origin) => openPhone(await room.createJoinUrl(playerId, origin)));
   },

@@ -15,6 +15,9 @@ export class LinkProxy {
   #sockets = [];
   /** @type {Set<Socket>} */
   #stalledSockets = new Set();
+  /** @type {Map<Socket, Socket>} */
+  #upstreamsByClient = new Map();
+  #isStallingNewConnections = false;
   #server = createServer({ noDelay: true });
 
   /** @param {string} targetUrl */
@@ -22,6 +25,8 @@ export class LinkProxy {
     const { hostname, port } = new URL(targetUrl);
     this.#server.on('connection', (client) => {
       const upstream = connect({ host: hostname, port: Number(port), noDelay: true });
+      this.#upstreamsByClient.set(client, upstream);
+      if (this.#isStallingNewConnections) this.#stalledSockets.add(client);
       this.#forwardData(client, upstream, performance.now() + 2 * this.oneWayDelayMs);
       this.#forwardData(upstream, client, 0);
     });
@@ -31,6 +36,23 @@ export class LinkProxy {
   /** The open connections pass no more bytes, as after a NAT has dropped its entries. New connections work. */
   stallOpenConnections() {
     this.#stalledSockets = new Set(this.#sockets);
+  }
+
+  /** Returns a function that stalls the connection which has been sent the most bytes since this call, and every new one. */
+  watchBusiestConnection() {
+    const startCounts = new Map(this.#sockets.map((socket) => [socket, socket.bytesRead]));
+    const countBytes = (/** @type {Socket} */ upstream) => upstream.bytesRead - (startCounts.get(upstream) ?? 0);
+    return () => {
+      const [busiest] = [...this.#upstreamsByClient].sort(
+        ([, left], [, right]) => countBytes(right) - countBytes(left),
+      );
+      this.#stalledSockets = new Set(busiest);
+      this.#isStallingNewConnections = true;
+    };
+  }
+
+  acceptNewConnections() {
+    this.#isStallingNewConnections = false;
   }
 
   stop() {

@@ -1,6 +1,9 @@
 import { expect } from '@playwright/test';
 /** @import { Page } from '@playwright/test' */
 
+/** The server refuses a faster answer to a question of the host page. */
+export const FALSE_START_MS = 150;
+
 /** The player page, with a record of its WebSocket traffic. */
 export class PlayerPage {
   /** @type {Record<string, any>[]} */
@@ -18,6 +21,8 @@ export class PlayerPage {
     this.outcome = page.locator('#outcome');
     this.buzzer = page.getByRole('button', { name: 'Buzz' });
     this.winner = page.locator('#winner');
+    this.standings = page.locator('#standings');
+    this.correctAnswer = page.locator('#correct-answer');
     this.rankingRows = page.locator('#ranking li');
   }
 
@@ -81,6 +86,14 @@ export class PlayerPage {
   async tapButton(name) {
     const button = this.page.getByRole('button', { name, exact: true });
     await (this.page.context().browser()?.browserType().name() === 'chromium' ? button.tap() : button.click());
+  }
+
+  /** @param {string} text */
+  async typeAnswer(text) {
+    const input = this.page.getByRole('textbox', { name: 'Your answer' });
+    await input.fill(text);
+    await this.page.waitForTimeout(FALSE_START_MS);
+    await input.press('Enter');
   }
 
   /** Returns the number of main connections that have joined or were promoted. */

@@ -34,6 +34,11 @@ export class Room {
     return `${origin}/play#token=${(await this.createGrant(playerId)).token}`;
   }
 
+  async createSpectatorUrl() {
+    const { tokens } = await this.callApi('POST', 'tokens', { player_ids: ['screen'], role: 'spectator' });
+    return `${this.#cluster.nodes[0].http_url}/play#token=${tokens[0].token}`;
+  }
+
   /** Opens the next question. Its prompt is `Prompt <question>` unless `overrides` has one. */
   async openQuestion(overrides = {}) {
     const question = ++this.#lastQuestion;

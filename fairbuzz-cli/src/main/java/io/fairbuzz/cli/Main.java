@@ -4,6 +4,7 @@ import io.fairbuzz.cli.backup.BackupCommand;
 import io.fairbuzz.cli.backup.RestoreCommand;
 import io.fairbuzz.cli.cluster.ClusterCommand;
 import io.fairbuzz.cli.cluster.DrainCommand;
+import io.fairbuzz.cli.cluster.KeysCommand;
 import io.fairbuzz.cli.cluster.NodeCommand;
 import io.fairbuzz.cli.cluster.StatusCommand;
 import io.fairbuzz.cli.demo.DemoCommand;
@@ -41,6 +42,7 @@ public final class Main {
                 new NodeCommand(),
                 new StatusCommand(),
                 new DrainCommand(),
+                new KeysCommand(),
                 new ConfirmDiskCommand(),
                 new RecoverCommand(),
                 new VerifyCommand(),

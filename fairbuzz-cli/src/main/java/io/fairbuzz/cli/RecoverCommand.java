@@ -2,7 +2,7 @@ package io.fairbuzz.cli;
 
 import io.fairbuzz.cli.cluster.KeysDirectoryOption;
 import io.fairbuzz.server.config.NodeConfig;
-import io.fairbuzz.server.replication.RecoveryOverride;
+import io.fairbuzz.server.replication.recovery.RecoveryOverride;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
 import java.net.InetSocketAddress;

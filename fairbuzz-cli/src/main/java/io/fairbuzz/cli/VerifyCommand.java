@@ -2,11 +2,14 @@ package io.fairbuzz.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.fairbuzz.protocol.host.AnswerKey;
 import io.fairbuzz.protocol.host.HostJson;
-import io.fairbuzz.protocol.host.Judgement;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.RulingReader;
 import io.fairbuzz.protocol.host.RulingVerifier;
+import io.fairbuzz.protocol.show.ShowCertificate;
+import io.fairbuzz.protocol.show.ShowRuling;
+import io.fairbuzz.protocol.show.ShowVerifier;
 import io.fairbuzz.protocol.signing.Certificate;
 import io.fairbuzz.protocol.signing.SignedCertificate;
 import io.fairbuzz.protocol.signing.SigningKeySet;
@@ -35,7 +38,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "verify",
         description =
-                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements. final=true means that the room was closed, so that no judgement can follow: such a certificate fails if another has more.")
+                "Checks the order, winner, digest and signature of exported rulings, offline. Exits 1 if any check fails. Reports a certificate as SUPERSEDED if another of its question has more judgements. final=true means that the room or show was closed, so that no judgement can follow: such a certificate fails if another has more.")
 final class VerifyCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
@@ -73,6 +76,9 @@ final class VerifyCommand implements Callable<Integer> {
     /** The pages of the ruling being read. Only one ruling is in memory at a time. */
     private final List<Ruling> pages = new ArrayList<>();
 
+    /** Like {@link #pages}, of which at most one is not empty. */
+    private final List<ShowRuling> showPages = new ArrayList<>();
+
     /** Reported after all input, because a certificate may follow its ruling. */
     private final List<CheckedRuling> checkedRulings = new ArrayList<>();
 
@@ -84,14 +90,18 @@ final class VerifyCommand implements Callable<Integer> {
 
     private int failureCount;
 
-    private record CheckedRuling(Ruling header, Optional<String> defect) {}
+    private record CheckedRuling(String question, Ruling header, Optional<String> defect) {}
 
-    /** {@code judgedPlayerIds} has null for a void. {@code json} is null without {@code --print-certificates}. */
+    /** Omits the reason, which an erasure can change. */
+    private record JudgementEffect(
+            @Nullable String playerId, @Nullable AnswerKey answerKey) {}
+
+    /** {@code json} is null without {@code --print-certificates}. */
     private record CheckedCertificate(
             String question,
             String digest,
-            List<@Nullable String> judgedPlayerIds,
-            boolean roomClosed,
+            List<JudgementEffect> judgements,
+            boolean isFinal,
             String outcome,
             @Nullable String json) {}
 
@@ -105,7 +115,8 @@ final class VerifyCommand implements Callable<Integer> {
         SigningKeySet keys = keysFile == null ? null : readKeys(keysFile);
         for (String file : files) {
             try (InputStream input = file.equals("-") ? System.in : new FileInputStream(file)) {
-                RulingReader.readDocuments(input, this::addPage, signed -> verifyCertificate(file, signed, keys));
+                RulingReader.readDocuments(
+                        input, this::addPage, this::addShowPage, signed -> verifyCertificate(file, signed, keys));
             } catch (JsonProcessingException e) {
                 throw new IllegalArgumentException(
                         file + " is not a ruling or certificate: " + e.getOriginalMessage(), e);
@@ -134,49 +145,71 @@ final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException(file + " holds a certificate, which requires --keys");
         }
         try {
-            Certificate content = signed.verify(keys);
-            CheckedCertificate checked = new CheckedCertificate(
-                    describeQuestion(content.roomId(), content.question()),
-                    content.digest(),
-                    content.judgements().stream()
-                            .<@Nullable String>map(Judgement::playerId)
-                            .toList(),
-                    content.roomClosed(),
-                    "voided=" + content.voided() + " current_winner=" + content.winner()
-                            + (content.judgementsMayBeMissing() ? " judgements_may_be_missing=true" : "") + " final="
-                            + content.roomClosed(),
-                    printCertificates ? new String(HostJson.encode(content), StandardCharsets.UTF_8) : null);
+            CheckedCertificate checked =
+                    signed.hasShowType() ? checkContent(signed.verifyShow(keys)) : checkContent(signed.verify(keys));
             checkedCertificates.add(checked);
             newestCertificates.merge(
                     checked.question(),
                     checked,
-                    BinaryOperator.maxBy(Comparator.comparingInt(
-                            other -> other.judgedPlayerIds().size())));
+                    BinaryOperator.maxBy(
+                            Comparator.comparingInt(other -> other.judgements().size())));
         } catch (SignatureException e) {
             reportFailure("certificate in " + file + ": " + e.getMessage());
         }
     }
 
+    private CheckedCertificate checkContent(Certificate content) {
+        return new CheckedCertificate(
+                describeQuestion("room_id", content.roomId(), content.question()),
+                content.digest(),
+                content.judgements().stream()
+                        .map(judgement -> new JudgementEffect(judgement.playerId(), judgement.answerKey()))
+                        .toList(),
+                content.roomClosed(),
+                describeOutcome(content.voided(), content.winner(), content.judgementsMayBeMissing()),
+                formatContent(content));
+    }
+
+    private CheckedCertificate checkContent(ShowCertificate content) {
+        return new CheckedCertificate(
+                describeQuestion("show_id", content.showId(), content.question()),
+                content.digest(),
+                content.judgements().stream()
+                        .map(judgement -> new JudgementEffect(judgement.playerId(), judgement.answerKey()))
+                        .toList(),
+                content.showClosed(),
+                describeOutcome(content.voided(), content.winner(), content.judgementsMayBeMissing()),
+                formatContent(content));
+    }
+
+    private @Nullable String formatContent(Object content) {
+        return printCertificates ? new String(HostJson.encode(content), StandardCharsets.UTF_8) : null;
+    }
+
+    private static String describeOutcome(boolean voided, @Nullable String winner, boolean judgementsMayBeMissing) {
+        return "voided=" + voided + " current_winner=" + winner
+                + (judgementsMayBeMissing ? " judgements_may_be_missing=true" : "");
+    }
+
     private void reportCertificate(CheckedCertificate checked) {
         CheckedCertificate newest = Objects.requireNonNull(newestCertificates.get(checked.question()));
-        int judgementCount = checked.judgedPlayerIds().size();
+        int judgementCount = checked.judgements().size();
         String subject = "certificate " + checked.question();
         String details = " digest=" + checked.digest() + " judgement_count=" + judgementCount;
         Optional<String> mismatch = findDigestMismatch(checked.digest());
         if (mismatch.isPresent()) {
             reportFailure(subject + ": " + mismatch.get());
         } else if (!checked.digest().equals(newest.digest())
-                || !checked.judgedPlayerIds().equals(newest.judgedPlayerIds().subList(0, judgementCount))) {
+                || !checked.judgements().equals(newest.judgements().subList(0, judgementCount))) {
             reportFailure(subject + details + ": another certificate has a different digest or different judgements");
-        } else if (checked.roomClosed()
-                && judgementCount < newest.judgedPlayerIds().size()) {
+        } else if (checked.isFinal() && judgementCount < newest.judgements().size()) {
             reportFailure(subject + details + ": final=true, but another certificate has judgement_count="
-                    + newest.judgedPlayerIds().size() + "; a restore or a recovery has lost the close or a judgement");
-        } else if (judgementCount < newest.judgedPlayerIds().size()) {
+                    + newest.judgements().size() + "; a restore or a recovery has lost the close or a judgement");
+        } else if (judgementCount < newest.judgements().size()) {
             printLine("SUPERSEDED " + subject + details + ": another certificate has judgement_count="
-                    + newest.judgedPlayerIds().size());
+                    + newest.judgements().size());
         } else {
-            printLine("OK " + subject + details + " " + checked.outcome());
+            printLine("OK " + subject + details + " " + checked.outcome() + " final=" + checked.isFinal());
             if (checked.json() != null) {
                 spec.commandLine().getOut().println(checked.json());
             }
@@ -184,28 +217,41 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private void addPage(Ruling page) {
-        if (!pages.isEmpty() && !describeRuling(page).equals(describeRuling(pages.getFirst()))) {
+        if (pages.isEmpty() || !describeRuling(page).equals(describeRuling(pages.getFirst()))) {
             verifyPages();
         }
         pages.add(page);
     }
 
+    private void addShowPage(ShowRuling page) {
+        if (showPages.isEmpty() || !describeRuling(page).equals(describeRuling(showPages.getFirst()))) {
+            verifyPages();
+        }
+        showPages.add(page);
+    }
+
     private void verifyPages() {
         if (!pages.isEmpty()) {
-            checkedRulings.add(
-                    new CheckedRuling(pages.getFirst().withRanking(List.of()), RulingVerifier.findDefect(pages)));
+            Ruling header = pages.getFirst().withRanking(List.of());
+            checkedRulings.add(new CheckedRuling(describeRuling(header), header, RulingVerifier.findDefect(pages)));
             pages.clear();
+        }
+        if (!showPages.isEmpty()) {
+            ShowRuling header = showPages.getFirst().withRanking(List.of());
+            checkedRulings.add(new CheckedRuling(
+                    describeRuling(header), ShowVerifier.toRoomRuling(header), ShowVerifier.findDefect(showPages)));
+            showPages.clear();
         }
     }
 
     private void reportRuling(CheckedRuling checked) {
         Ruling ruling = checked.header();
         findDigestMismatch(ruling.digest())
-                .or(() -> findUnsignedDigest(ruling))
+                .or(() -> findUnsignedDigest(checked))
                 .or(checked::defect)
                 .ifPresentOrElse(
-                        defect -> reportFailure(describeRuling(ruling) + ": " + defect),
-                        () -> printLine("OK " + describeRuling(ruling) + " ranked_count=" + ruling.rankedCount()
+                        defect -> reportFailure(checked.question() + ": " + defect),
+                        () -> printLine("OK " + checked.question() + " ranked_count=" + ruling.rankedCount()
                                 + " digest=" + ruling.digest() + " winner=" + ruling.winner() + " signature="
                                 + (keysFile == null ? "unchecked" : "valid")));
     }
@@ -216,8 +262,9 @@ final class VerifyCommand implements Callable<Integer> {
                 : Optional.of("digest=" + digest + ", but --digest=" + expectedDigest);
     }
 
-    private Optional<String> findUnsignedDigest(Ruling ruling) {
-        CheckedCertificate newest = newestCertificates.get(describeRuling(ruling));
+    private Optional<String> findUnsignedDigest(CheckedRuling checked) {
+        Ruling ruling = checked.header();
+        CheckedCertificate newest = newestCertificates.get(checked.question());
         String signedDigest = newest == null ? null : newest.digest();
         if (keysFile == null || ruling.digest().equalsIgnoreCase(signedDigest)) {
             return Optional.empty();
@@ -239,10 +286,14 @@ final class VerifyCommand implements Callable<Integer> {
     }
 
     private static String describeRuling(Ruling ruling) {
-        return describeQuestion(ruling.roomId(), ruling.question());
+        return describeQuestion("room_id", ruling.roomId(), ruling.question());
     }
 
-    private static String describeQuestion(String roomId, int question) {
-        return "room_id=" + roomId + " question=" + question;
+    private static String describeRuling(ShowRuling ruling) {
+        return describeQuestion("show_id", ruling.showId(), ruling.question());
+    }
+
+    private static String describeQuestion(String idField, String id, int question) {
+        return idField + "=" + id + " question=" + question;
     }
 }

@@ -40,6 +40,7 @@ class CoreArchitectureTest {
                         "java.util.random",
                         "java.util.regex",
                         "java.util.stream",
+                        "java.math",
                         "java.nio",
                         "java.nio.charset",
                         "java.security",
@@ -67,18 +68,27 @@ class CoreArchitectureTest {
         "wait, model stream timing",
         "round, log model timing",
         "gateway, codec model stream timing",
-        "primary, archive codec host log model round stream timing wait"
+        "partition, codec",
+        "grading, model",
+        "standings, archive codec grading model",
+        "show, archive codec grading log model partition timing",
+        "primary, archive codec grading host log model round show standings stream timing wait"
     })
     void corePackageUsesOnlyItsListedDependencies(String name, String dependencies) {
         String[] allowed = Stream.of((name + " " + dependencies).split(" "))
-                .map(other -> "io.fairbuzz.core." + other)
+                .map(other -> "io.fairbuzz.core." + other + "..")
                 .toArray(String[]::new);
         noClasses()
                 .that()
-                .resideInAPackage("io.fairbuzz.core." + name)
+                .resideInAPackage("io.fairbuzz.core." + name + "..")
                 .should()
                 .dependOnClassesThat(resideInAnyPackage("io.fairbuzz..").and(not(resideInAnyPackage(allowed))))
                 .check(CLASSES);
+    }
+
+    @Test
+    void coreHasNoPackageCycles() {
+        slices().matching("io.fairbuzz.core.(**)").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

@@ -2,9 +2,10 @@ package io.fairbuzz.server;
 
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.SecurityReport;
-import io.fairbuzz.server.cluster.LoadReport;
 import io.fairbuzz.server.cluster.NodeServices;
-import io.fairbuzz.server.cluster.PlayerMove;
+import io.fairbuzz.server.cluster.heartbeat.LoadReport;
+import io.fairbuzz.server.cluster.heartbeat.NodeCapacity;
+import io.fairbuzz.server.cluster.heartbeat.PlayerMove;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.metrics.LagMeter;
 import io.fairbuzz.server.metrics.LogSyncMeter;
@@ -26,7 +27,8 @@ record HostedServices(
         CompletableFuture<ClientPort> clientPort,
         BooleanSupplier isReady,
         LagMeter lagMeter,
-        LogSyncMeter syncMeter)
+        LogSyncMeter syncMeter,
+        NodeCapacity capacity)
         implements NodeServices {
     @Override
     public ReplicatedLog startReplica(int shard, List<String> members) {
@@ -50,8 +52,8 @@ record HostedServices(
     }
 
     @Override
-    public boolean hasOpenQuestions(int shard) {
-        return shards.getActivity(shard).openQuestionCount() > 0;
+    public long getOldestRoundStartMicros(int shard) {
+        return shards.getActivity(shard).oldestRoundStartMicros();
     }
 
     @Override
@@ -67,7 +69,9 @@ record HostedServices(
                 clientPort.isDone() ? clientPort.join().getPlayerMover().getConnectionCounts() : Map.of(),
                 clientPort.isDone() ? clientPort.join().getPlayerMover().getMovableCounts() : Map.of(),
                 lagMeter.measureLag(nowMillis),
-                syncMeter.measureSyncMillis(nowMillis));
+                syncMeter.measureSyncMillis(nowMillis),
+                clientPort.isDone() && !clientPort.join().isAcceptingJoins(),
+                capacity);
     }
 
     @Override

@@ -2,15 +2,17 @@ package io.fairbuzz.server;
 
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.server.api.HostApi;
-import io.fairbuzz.server.api.NodeHealth;
+import io.fairbuzz.server.api.http.NodeHealth;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.ClientSecurityConfig;
+import io.fairbuzz.server.cluster.AutomaticDrain;
 import io.fairbuzz.server.cluster.ClusterAgent;
 import io.fairbuzz.server.cluster.ClusterIdentity;
 import io.fairbuzz.server.cluster.ControlClient;
-import io.fairbuzz.server.cluster.MapCache;
 import io.fairbuzz.server.cluster.PeerAddresses;
 import io.fairbuzz.server.cluster.PeerPreconnector;
+import io.fairbuzz.server.cluster.heartbeat.NodeCapacity;
+import io.fairbuzz.server.cluster.map.MapCache;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.ConfigException;
 import io.fairbuzz.server.config.HostPort;
@@ -22,8 +24,8 @@ import io.fairbuzz.server.gateway.NodeEndpoints;
 import io.fairbuzz.server.metrics.LagMeter;
 import io.fairbuzz.server.metrics.LogSyncMeter;
 import io.fairbuzz.server.metrics.NodeMetrics;
-import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
+import io.fairbuzz.server.replication.replica.RaftReplicationService;
 import io.fairbuzz.server.shard.RoomClaimMigrator;
 import io.fairbuzz.server.shard.RoomEraser;
 import io.fairbuzz.server.shard.RosterMigrator;
@@ -67,15 +69,18 @@ public final class Node implements AutoCloseable {
     private final ClientSecurityConfig securityConfig;
     private final ReplicationOptions replicationOptions;
     private final int eventLoopCount;
+    private final int shardCount;
     private final int maxConnectionCount;
     private final boolean standbyEnabled;
     private final Duration shutdownTimeout;
+    private final @Nullable Path scaleDownFile;
     private final Duration warmUpTimeLimit;
     private final int defaultRetentionSeconds;
     private final @Nullable String backupId;
     private final Duration erasureInterval;
     private final Deque<AutoCloseable> components = new ArrayDeque<>();
     private volatile @Nullable ClusterAgent agent;
+    private volatile @Nullable AutomaticDrain automaticDrain;
     private volatile @Nullable NodeWarmUp warmUp;
 
     private Node(Settings settings) {
@@ -85,12 +90,19 @@ public final class Node implements AutoCloseable {
                 .orElse(null);
         securityConfig = ClientSecurityConfig.parse(settings);
         replicationOptions = ReplicationOptions.parse(settings);
-        eventLoopCount =
-                settings.getInt("client.event_loops", Runtime.getRuntime().availableProcessors(), 1, 1024);
+        int processorCount = Runtime.getRuntime().availableProcessors();
+        eventLoopCount = settings.getInt("client.event_loops", processorCount, 1, 1024);
+        shardCount = settings.getInt(
+                "node.shard_count",
+                NodeCapacity.computeDefaultShardCount(processorCount),
+                1,
+                NodeCapacity.MAX_SHARD_COUNT);
         maxConnectionCount = settings.getInt(
                 "client.max_connections", ClientPortOptions.computeDefaultMaxConnectionCount(), 1, Integer.MAX_VALUE);
         standbyEnabled = settings.getBoolean("client.offer_standby", true);
         shutdownTimeout = Duration.ofMillis(settings.getInt("node.shutdown_timeout_ms", 30_000, 0, 600_000));
+        scaleDownFile = settings.findValue("node.scale_down_file", settings::resolvePath)
+                .orElse(null);
         warmUpTimeLimit = Duration.ofMillis(settings.getInt("node.warm_up_ms", 6_000, 0, 600_000));
         defaultRetentionSeconds =
                 settings.getInt("storage.retention_s", 0, HostLimits.MIN_RETENTION_S, HostLimits.MAX_RETENTION_S);
@@ -116,13 +128,21 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    /** Hands leadership and players to other nodes, for at most {@code node.shutdown_timeout_ms}, and stops. */
+    /**
+     * Drains the node if {@code node.scale_down_file} exists. Then hands leadership and players to other nodes, for at most {@code
+     * node.shutdown_timeout_ms}, and stops.
+     */
     @Override
     public synchronized void close() {
         LOGGER.info("Stopping node {}", config.nodeId());
         ClusterAgent runningAgent = agent;
-        agent = null;
+        AutomaticDrain drain = automaticDrain;
+        automaticDrain = null;
         try {
+            if (drain != null) {
+                drain.drainIfScaledDown();
+            }
+            agent = null;
             if (runningAgent != null) {
                 runningAgent.transferLeadershipAndPlayers(shutdownTimeout);
             }
@@ -216,11 +236,19 @@ public final class Node implements AutoCloseable {
                         openClientPort,
                         this::isReady,
                         new LagMeter(meters),
-                        new LogSyncMeter(meters))));
+                        new LogSyncMeter(meters),
+                        new NodeCapacity(
+                                ClientPortOptions.computeMaxPlayerCount(maxConnectionCount),
+                                shardCount,
+                                NodeCapacity.computeMaxMoveCount(eventLoopCount, portOptions.tlsContext() != null),
+                                standbyEnabled))));
         // Runs before the replicas close.
         components.push(replication::prepareShutdown);
         transport.listen(peerAddress);
         newAgent.joinCluster();
+        if (scaleDownFile != null) {
+            automaticDrain = addComponent(AutomaticDrain.start(config.nodeId(), scaleDownFile, cluster, control));
+        }
         newAgent.waitForRecovery(MAX_CLIENT_PORT_DELAY);
         ClientPort clientPort = addComponent(ClientPort.start(
                 portOptions, router, security, new NodeEndpoints(cluster, config.nodeId(), standbyEnabled)));

@@ -134,7 +134,9 @@ final class AnswerRecorder {
     }
 
     void recordRuling(ServerMessage.Ruling frame, long writtenAt, long delayMicros) {
-        question.recordDigest(frame.digest());
+        if (!question.isInShow()) {
+            question.recordDigest(frame.digest());
+        }
         record.recordRuling(frame, writtenAt, delayMicros);
     }
 
@@ -201,7 +203,7 @@ final class AnswerRecorder {
         if (intent.behavior() == Intent.Behavior.ECHO_CUTOFF && player.id.equals(question.record.ruling.winner())) {
             checkEchoWin();
         }
-        if (record.status != null && hostOutcome != null) {
+        if (record.status != null && hostOutcome != null && !question.isInShow()) {
             ServerMessage.Outcome outcome = RulingFrames.convertOutcome(hostOutcome);
             Check.P1_RULING_NEVER_CHANGES.requireEqual(
                     this,
@@ -272,7 +274,7 @@ final class AnswerRecorder {
     private void checkDelayLimit() {
         long delayMicros = arrivedAt - record.promptReadAt - record.acceptedUs;
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
-                evidence.failover() || delayMicros <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
+                evidence.disturbed() || delayMicros <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
                 () -> this + " was accepted with delayMicros=" + delayMicros + " and " + evidence);
     }
 
@@ -282,11 +284,11 @@ final class AnswerRecorder {
         if (player.room.faults.stream().anyMatch(this::couldDisturbAnswer)
                 || arrivedBeforePong
                 || player.wasHedgedBetween(question.record.sentAt, record.replyReadAt)
-                || DoubtRecorder.couldAffectPlayer(player, question.record.sentAt, record.replyReadAt)) {
+                || PathFaultRecorder.couldAffectPlayer(player, question.record.sentAt, record.replyReadAt)) {
             return;
         }
         Check.P3_DISTURBANCE_HAS_A_CAUSE.require(
-                !evidence.failover(), () -> this + " has " + evidence + " after only " + faults);
+                !evidence.disturbed(), () -> this + " has " + evidence + " after only " + faults);
         simulator.incrementCounter(faults.isEmpty() ? "answer.undisturbed" : "answer.undisturbed_despite_fault");
     }
 
@@ -302,7 +304,7 @@ final class AnswerRecorder {
                                                 .membersByShard
                                                 .get(room.shard)
                                                 .contains(node)
-                                        || DoubtRecorder.hadConnection(
+                                        || PathFaultRecorder.hadConnection(
                                                 room, node, fault.startedAt(), record.replyReadAt)));
     }
 
@@ -314,7 +316,7 @@ final class AnswerRecorder {
                 () -> this + " got a cutoff frame " + (firstCutoffAt - record.promptReadAt) + " us after the prompt");
         Check.P3_EXCESSIVE_DELAY_IS_REFUSED.require(
                 !record.hasReceipt()
-                        || evidence.failover()
+                        || evidence.disturbed()
                         || record.exactRoundTripUs - record.acceptedUs
                                 <= player.room.history.maxLinkDelayUs + ESTIMATE_TOLERANCE_MICROS,
                 () -> this + " was accepted with " + evidence);

@@ -25,6 +25,11 @@ enum Check {
     P7_PAUSE_CHANGES_NO_ESTIMATE,
     /** A {@link WaitScenario} has its winner, within its bounds. */
     WAIT_FOLLOWS_THE_TABLE,
+    /** No frame depends on a withheld result. */
+    NOTHING_LEAKS,
+    /** A show is ruled only after every room has committed its seal. */
+    NO_ROOM_IS_LEFT_OUT,
+    VERIFIED_WIN_PRECEDES_EVERY_REVEAL,
     LIVENESS,
     NO_EXCEPTION;
 

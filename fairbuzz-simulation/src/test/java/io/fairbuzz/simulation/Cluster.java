@@ -1,11 +1,14 @@
 package io.fairbuzz.simulation;
 
+import io.fairbuzz.core.gateway.Gateway;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
-/** 3 to 6 nodes with 1 or 2 shards of 3 or 5 replicas. Membership is fixed. */
+/** 3 to 6 nodes with a few shards of 3 or 5 replicas. Membership is fixed. */
 final class Cluster {
     /** A point in a node's execution at which a fault can be triggered. */
     enum Trigger {
@@ -23,15 +26,28 @@ final class Cluster {
     final LogMonitor logMonitor = new LogMonitor();
     final List<Node> nodes = new ArrayList<>();
     final List<List<Node>> membersByShard = new ArrayList<>();
-    final List<ReceptionRecorder> receptionsByShard = new ArrayList<>();
-    final List<DoubtRecorder> doubtRecorders = new ArrayList<>();
+    final List<TrafficStateRecorder> trafficStatesByShard = new ArrayList<>();
+    final List<PathFaultRecorder> pathFaultRecorders = new ArrayList<>();
 
     /** When a replica read the join of a new connection. */
     final Map<String, List<Long>> joinTimesByPlayer = new HashMap<>();
 
     TriggerListener triggerListener = (_, _, _) -> {};
 
+    /** Gets each record that a replica proposes, and each request that it receives. */
+    BiConsumer<Object, ShardDriver> stepListener = (_, _) -> {};
+
+    /** Gets a replica after each entry that it has applied. */
+    Consumer<ShardDriver> applyListener = _ -> {};
+
+    /** Gets the gateway of each event loop that starts. */
+    private Consumer<Gateway> gatewayInitializer = _ -> {};
+
     Cluster(Simulator simulator) {
+        this(simulator, 2);
+    }
+
+    Cluster(Simulator simulator, int maxShardCount) {
         this.simulator = simulator;
         int nodeCount = simulator.drawElement(List.of(3, 3, 3, 4, 5, 6));
         for (int index = 0; index < nodeCount; index++) {
@@ -45,15 +61,25 @@ final class Cluster {
             }
         }
         int replicaCount = nodeCount >= 5 && simulator.drawBoolean(0.5) ? 5 : 3;
-        int shardCount = simulator.random.nextInt(1, 3);
+        int shardCount = simulator.random.nextInt(1, maxShardCount + 1);
         for (int shard = 0; shard < shardCount; shard++) {
-            receptionsByShard.add(new ReceptionRecorder());
+            trafficStatesByShard.add(new TrafficStateRecorder());
             membersByShard.add(simulator.drawPermutation(nodes).subList(0, replicaCount));
             for (Node member : membersByShard.get(shard)) {
                 member.disks.put(shard, new RaftDisk());
             }
         }
         nodes.forEach(Node::startProcess);
+    }
+
+    /** Applies {@code initializer} to the running gateways and all later ones. */
+    void initializeGateways(Consumer<Gateway> initializer) {
+        gatewayInitializer = initializer;
+        nodes.forEach(node -> node.process.loops.forEach(loop -> initializer.accept(loop.gateway)));
+    }
+
+    void initializeGateway(Gateway gateway) {
+        gatewayInitializer.accept(gateway);
     }
 
     Node getNode(String nodeId) {

@@ -28,7 +28,7 @@ final class GatewaySocket implements PlayerConnection {
 
     final GatewayLoop loop;
 
-    private final DoubtRecorder doubts;
+    private final PathFaultRecorder pathFaults;
 
     /** Each element takes the earliest possible time of its arrival. */
     private final Queue<LongConsumer> unreadFrames = new ArrayDeque<>();
@@ -42,7 +42,7 @@ final class GatewaySocket implements PlayerConnection {
     GatewaySocket(GatewayLoop loop, ClientSocket client) {
         this.loop = loop;
         this.client = client;
-        doubts = new DoubtRecorder(client);
+        pathFaults = new PathFaultRecorder(client);
 
         loop.process.sockets.add(this);
     }
@@ -67,7 +67,7 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     void receiveClose(int closeCode) {
-        doubts.recordClose();
+        pathFaults.recordClose();
         enqueueFrame(_ -> {
             loop.process.sockets.remove(this);
 
@@ -142,6 +142,12 @@ final class GatewaySocket implements PlayerConnection {
     }
 
     @Override
+    public void sendTimeouts(long replyMicros, long promotionMicros) {
+        writeFrame(new ServerMessage.Timeouts(
+                (int) Durations.toMillis(replyMicros), (int) Durations.toMillis(promotionMicros)));
+    }
+
+    @Override
     public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
         if (standby) {
             client.hedged = true;
@@ -183,7 +189,7 @@ final class GatewaySocket implements PlayerConnection {
 
     @Override
     public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
-        writeFrame(RulingFrames.createFrame(ruling.summary(), ruling.top(), RulingFrames.convertOutcome(outcome)));
+        writeFrame(RulingFrames.createFrame(ruling, outcome));
         loop.fireTrigger(Cluster.Trigger.RULING_WRITE);
     }
 
@@ -197,7 +203,7 @@ final class GatewaySocket implements PlayerConnection {
         loop.thread.emitOutput(() -> {
             loop.process.simulator.traceEvent(() -> loop + " closes " + client + ": " + reason);
             loop.process.simulator.incrementCounter("close." + reason);
-            doubts.recordClose();
+            pathFaults.recordClose();
             loop.process.sockets.remove(this);
             client.deliverClose(closeCode);
         });
@@ -214,13 +220,13 @@ final class GatewaySocket implements PlayerConnection {
 
     private void writeFrame(ServerMessage message) {
         loop.thread.emitOutput(() -> {
-            doubts.recordWrite(message);
+            pathFaults.recordWrite(message);
             client.deliverMessage(message);
         });
     }
 
     private void handleMessage(ClientMessage message, long earliest, long latest) {
-        doubts.recordRead(message);
+        pathFaults.recordRead(message);
         switch (message) {
             case ClientMessage.Join join -> {
                 standby = join.isStandby();

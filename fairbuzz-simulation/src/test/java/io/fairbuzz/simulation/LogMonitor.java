@@ -4,10 +4,14 @@ import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What the replicas have committed: the only input of the checks that no client can observe. */
 final class LogMonitor {
     private record Slot(int shard, long index) {}
+
+    /** Gets each record at its first commit, whether or not it has an effect. */
+    Consumer<LogRecord> commitListener = _ -> {};
 
     private final Map<Slot, RaftDisk.Entry> committedEntries = new HashMap<>();
     private final Map<String, Integer> lastRuledByRoom = new HashMap<>();
@@ -24,6 +28,7 @@ final class LogMonitor {
         }
         if (entry.data.length > 0) {
             for (LogRecord record : LogEntry.decode(entry.data).records()) {
+                commitListener.accept(record);
                 if (record instanceof LogRecord.Ruling ruling) {
                     lastRuledByRoom.merge(ruling.roomId(), ruling.question(), Math::max);
                 }

@@ -2,17 +2,13 @@ package io.fairbuzz.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.File;
 import java.io.IOException;
 import java.lang.reflect.Method;
-import java.net.URL;
 import java.net.URLClassLoader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,13 +17,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Shows that the checks can fail: each mutation of the core must violate one, on seeds that {@link SimulationTest} passes. */
 @Tag("slow")
 class MutationTest {
-    private static final Path CORE_DIRECTORY = Path.of("../fairbuzz-core/src/main/java/io/fairbuzz/core");
-    private static final String CLASS_PATH = System.getProperty("java.class.path");
-
     enum Mutation {
-        REPLY_BEFORE_COMMIT("primary/CommitPipeline.java", "if (isIdle()) {", "if (true) {", "HISTORY|P3_"),
+        REPLY_BEFORE_COMMIT("primary/commit/CommitPipeline.java", "if (isIdle()) {", "if (true) {", "HISTORY|P3_"),
         PUBLISH_BEFORE_COMMIT(
-                "primary/PrimaryRoom.java",
+                "primary/room/PrimaryRoom.java",
                 "stepTimer.scheduleNoLaterThan(driver.runStep(now));",
                 """
     $0 if (driver.getProposedRanking() != null) {
@@ -35,7 +28,7 @@ class MutationTest {
     }""",
                 "P1_RULING_IS_COMMITTED_BEFORE_SHOWN"),
         ACCEPT_CONFLICTING_RETRY(
-                "primary/RoundDriver.java", "bound.judgeRetry(message.answer())", "null", "inconsistent_reply"),
+                "primary/room/RoundDriver.java", "bound.judgeRetry(message.answer())", "null", "inconsistent_reply"),
         SKIP_RECOVERY_RULE(
                 "recovery/RecoveryRule.java",
                 "public boolean canSupportCandidate(",
@@ -54,25 +47,25 @@ class MutationTest {
                 "impossible_time_accepted"),
         SKIP_DELAY_LIMIT(
                 "timing/ReactionBounds.java",
-                "return delayedWithoutDoubt ||",
+                "return exceedsMaxLinkDelay ||",
                 "return",
                 "P3_EXCESSIVE_DELAY_IS_REFUSED"),
         ALWAYS_REPORT_A_DISTURBANCE(
-                "primary/RoundDriver.java",
-                "return roster.monitor.evidenceClock",
-                "return true || roster.monitor.evidenceClock",
+                "primary/room/RoundDriver.java",
+                "roster.monitor.evidenceClock.hasStoppedSince",
+                "true || $0",
                 "P3_DISTURBANCE_HAS_A_CAUSE"),
         REPORT_AN_ENDED_DISTURBANCE(
-                "primary/RoundDriver.java",
+                "primary/room/RoundDriver.java",
                 "hasStoppedSince(round.getAge().openedLatest()",
                 "$0 - 6_000_000",
                 "P3_DISTURBANCE_HAS_A_CAUSE.* after only \\[Fault"),
         FORGET_LOGGED_READINGS(
-                "primary/QuestionAges.java",
+                "primary/age/QuestionAges.java",
                 "convertReading(LogRecord.MarkClock mark) {",
                 "$0 if (true) return null;",
                 "P3_ROUND_TRIP_IS_BOUNDED"),
-        SKIP_RECAP_FOR_EXCLUDED_PLAYERS("primary/RulingReplay.java", "|| excluded", "", "no prompt"),
+        SKIP_RECAP_FOR_EXCLUDED_PLAYERS("primary/delivery/RulingReplay.java", "|| excluded", "", "no prompt"),
         COUNT_PAUSES_AS_LINK_DELAY(
                 "timing/DelayEstimator.java",
                 "peakMicros = minMicros;",
@@ -138,21 +131,58 @@ class MutationTest {
                 "false",
                 WaitScenario.ANSWER_AT_THE_END_OF_AN_OUTAGE),
         NEVER_PROMPT_A_STANDBY(
-                "primary/Hedger.java",
+                "primary/room/Hedger.java",
                 "subscribeStandby.accept(player, attachment);",
                 "",
                 WaitScenario.STALLED_MAIN_CONNECTION),
         TIME_OUT_WITHOUT_A_STANDBY(
                 "wait/WaitPolicy.java", "|| wait.hasStandby()", "|| true", WaitScenario.STALLED_ONLY_CONNECTION),
         TRUST_AN_ABANDONED_STANDBY(
-                "gateway/LivenessReporter.java", "superseded = true;", "", WaitScenario.ABANDONED_STANDBY),
+                "gateway/LivenessReporter.java", "unproven = true;", "", WaitScenario.ABANDONED_STANDBY),
+        TRUST_A_STANDBY_WITHOUT_A_REPLY(
+                "gateway/LivenessReporter.java",
+                "this.unproven = prober.isStandby();",
+                "",
+                WaitScenario.STANDBY_WITHOUT_A_WELCOME),
+        TIME_OUT_BEFORE_THE_CENSUS(
+                "timing/SilenceMonitor.java",
+                "census.rulesOutAlarm(probedAt, getMainConnectionCount(), now)",
+                "true",
+                WaitScenario.SMALL_STALL_OF_IDLE_PLAYERS),
+        FORGET_AN_ALARM_WHEN_ALONE(
+                "timing/SilenceMonitor.java",
+                "alarmAt < probedAt &&",
+                "",
+                WaitScenario.LAST_CONNECTION_OF_A_STALLED_NODE),
+        IGNORE_THE_SILENCE_OF_A_CLOSED_PAGE(
+                "wait/ShardMonitor.java",
+                "connection.liveness != Liveness.RESPONSIVE",
+                "false",
+                WaitScenario.PAGE_RELOADS_IN_A_LONG_OUTAGE),
+        IGNORE_THE_PLAYERS_OF_A_NODE_FAULT(
+                "wait/ShardMonitor.java",
+                "outageSignAt = Math.max(outageSignAt, lostAt);",
+                "",
+                WaitScenario.LONG_OUTAGE_AFTER_A_NODE_FAULT),
+        NEVER_AWAIT_A_RETURN(
+                "primary/room/RoundWait.java",
+                "returningPlayers.add(player);",
+                "",
+                WaitScenario.RETURN_JUST_AFTER_THE_OPENING),
+        LET_ANY_ALARM_BLOCK_JOINS(
+                "wait/ShardMonitor.java", "&& !replicaWorking", "", WaitScenario.VANISH_BESIDE_A_SLOW_NODE),
+        TRUST_A_STANDBY_WITHOUT_A_MAIN_CONNECTION(
+                "wait/WaitPolicy.java",
+                "!wait.running && isStandbyAlone(wait)",
+                "false",
+                WaitScenario.STANDBY_STALLS_AFTER_A_RESET),
         SKIP_THE_SILENCE_ALARM(
                 "timing/SilenceMonitor.java",
-                "partialSince = Math.min(partialSince, probedAt);",
+                "partialSince = Math.min(silence.probedAt(), census.findFirstSilence(now - getCensusMicros()));",
                 "",
                 WaitScenario.TWO_STALLED_PLAYERS),
         RULE_BEFORE_THE_CUTOFF(
-                "primary/RoundWait.java",
+                "primary/room/RoundWait.java",
                 "wasAwaited && isAwaitedUntilCutoff(player)",
                 "false",
                 WaitScenario.OUTAGE_INSIDE_THE_WINDOW),
@@ -167,19 +197,29 @@ class MutationTest {
                 "wait/WaitPolicy.java", "return wait.sessionHadStandby", "return false", WaitScenario.CRASH),
         IGNORE_THE_STANDBY_AFTER_A_NODE_FAULT(
                 "wait/WaitPolicy.java",
-                "if (!closed && isUnreachable(wait, 0))",
+                "if (!closed && isUnreachable(wait))",
                 "if (false)",
                 WaitScenario.VANISH_WITH_NODE),
+        IGNORE_AN_EXTENDED_PROMOTION(
+                "wait/WaitPolicy.java",
+                "? reconnectMicros : 0;",
+                "? 0 : 0;",
+                WaitScenario.RESET_BESIDE_A_STALLED_STANDBY_OF_A_LARGE_GATEWAY),
+        NEVER_ANNOUNCE_EXTENDED_TIMEOUTS(
+                "gateway/TimeoutAnnouncer.java",
+                "network.sendPacket(nodeId, shard, timeouts)",
+                "{}",
+                WaitScenario.KILL_BESIDE_A_STALLED_STANDBY_OF_A_LARGE_GATEWAY),
         SKIP_THE_MASS_RESET("wait/ShardMonitor.java", "member.massReset = true;", "", WaitScenario.MASS_RESET),
         IGNORE_FURTHER_ALARMS(
                 "wait/WaitPolicy.java",
-                "Math.max(monitor.alarmAt, monitor.findBlockedTime(wait))",
+                "Math.max(monitor.joinAlarmAt, monitor.findBlockedTime(wait))",
                 "monitor.findBlockedTime(wait)",
                 WaitScenario.REPEATED_RESETS),
         IGNORE_BLOCKED_JOINS("wait/ShardMonitor.java", "joinsBlockedAt = now;", "", WaitScenario.BLOCKED_JOINS),
         ONLY_PRESUME_AN_OUTAGE(
                 "wait/ShardMonitor.java",
-                "boolean outage = unheard",
+                "boolean outage = trafficMissing",
                 "boolean outage = false",
                 WaitScenario.LONG_OUTAGE),
         IGNORE_AN_OUTAGE_DURING_A_RELOAD(
@@ -197,7 +237,8 @@ class MutationTest {
                 "Math.min(presumedMicros, limitMicros)",
                 "presumedMicros",
                 WaitScenario.LAST_CLIENT),
-        SKIP_THE_BUDGET("primary/RoundWait.java", "if (!budgetEnded) {", "if (true) {", WaitScenario.RECONNECT_LOOP);
+        SKIP_THE_BUDGET(
+                "primary/room/RoundWait.java", "if (!budgetEnded) {", "if (true) {", WaitScenario.RECONNECT_LOOP);
 
         final String file;
         final String original;
@@ -220,7 +261,6 @@ class MutationTest {
     @ParameterizedTest
     @EnumSource
     void mutationViolatesItsPromise(Mutation mutation) throws IOException, ReflectiveOperationException {
-        compileMutation(mutation.file, mutation.original, mutation.replacement);
         Pattern expectedViolation = Pattern.compile(mutation.expectedViolationPattern);
         Seeds seeds = switch (mutation) {
             // Few random faults outlast the reconnect budget, or delay a prompt by more than a winner's margin.
@@ -229,7 +269,8 @@ class MutationTest {
             default -> new Seeds("runSeed", SimulationTest.DEFAULT_SEED_COUNT);
         };
 
-        try (URLClassLoader loader = createClassLoader()) {
+        try (URLClassLoader loader =
+                MutatedCore.loadMutation(classDirectory, mutation.file, mutation.original, mutation.replacement)) {
             Method runSeed = loader.loadClass(Simulation.class.getName())
                     .getDeclaredMethod(seeds.methodName(), long.class, boolean.class);
             runSeed.setAccessible(true);
@@ -250,9 +291,9 @@ class MutationTest {
     @ParameterizedTest
     @EnumSource
     void waitMutationFailsItsScenario(WaitMutation mutation) throws IOException, ReflectiveOperationException {
-        compileMutation(mutation.file, mutation.original, mutation.replacement);
         List<String> results = new ArrayList<>();
-        try (URLClassLoader loader = createClassLoader()) {
+        try (URLClassLoader loader =
+                MutatedCore.loadMutation(classDirectory, mutation.file, mutation.original, mutation.replacement)) {
             Method runScenario = loader.loadClass(WaitSimulation.class.getName())
                     .getDeclaredMethod("runScenario", String.class, long.class, boolean.class);
             runScenario.setAccessible(true);
@@ -264,35 +305,5 @@ class MutationTest {
         }
 
         assertThat(results).anyMatch(result -> result.contains(Check.WAIT_FOLLOWS_THE_TABLE.name()));
-    }
-
-    private void compileMutation(String file, String original, String replacement) throws IOException {
-        Path sourceFile = CORE_DIRECTORY.resolve(file);
-        String source = Files.readString(sourceFile);
-        assertThat(source).containsOnlyOnce(original);
-        Path mutatedFile = Files.writeString(
-                classDirectory.resolve(sourceFile.getFileName()),
-                source.replace(original, replacement.replace("$0", original)));
-        int exitCode = ToolProvider.getSystemJavaCompiler()
-                .run(
-                        null,
-                        null,
-                        null,
-                        "-proc:none",
-                        "-cp",
-                        CLASS_PATH,
-                        "-d",
-                        classDirectory.toString(),
-                        mutatedFile.toString());
-        assertThat(exitCode).as("the exit code of javac").isZero();
-    }
-
-    /** Returns a loader of all classes in which the mutated ones take precedence. */
-    private URLClassLoader createClassLoader() throws IOException {
-        List<URL> urls = new ArrayList<>(List.of(classDirectory.toUri().toURL()));
-        for (String entry : CLASS_PATH.split(File.pathSeparator, -1)) {
-            urls.add(Path.of(entry).toUri().toURL());
-        }
-        return new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
     }
 }

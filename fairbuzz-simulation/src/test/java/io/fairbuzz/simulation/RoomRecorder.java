@@ -9,9 +9,13 @@ import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.check.HistoryChecker;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,16 +42,27 @@ final class RoomRecorder {
     final List<PlayerRecorder> players = new ArrayList<>();
     final List<QuestionRecorder> questions = new ArrayList<>();
 
+    /** Gets each frame when a gateway writes it. */
+    BiConsumer<PlayerRecorder, ServerMessage> writeListener = (_, _) -> {};
+
     private final List<String> fallbackEndpoints;
     private List<RulingSummary> longestFeed = List.of();
 
     RoomRecorder(Cluster cluster, List<Fault> faults, RoomSettings settings) {
+        this(cluster, faults, settings, RoomIds::createRoomId);
+    }
+
+    RoomRecorder(
+            Cluster cluster,
+            List<Fault> faults,
+            RoomSettings settings,
+            BiFunction<Integer, RandomGenerator, String> createId) {
         this.cluster = cluster;
         this.faults = faults;
         standbyShare = cluster.simulator.drawElement(List.of(0.0, 0.5, 1.0, 1.0));
         Simulator simulator = cluster.simulator;
         shard = simulator.random.nextInt(cluster.membersByShard.size());
-        id = RoomIds.createRoomId(shard, simulator.random);
+        id = createId.apply(shard, simulator.random);
         this.settings = settings;
         history.roomId = id;
         history.maxLinkDelayUs = settings.maxLinkDelayMicros();
@@ -79,7 +94,7 @@ final class RoomRecorder {
         } else if (reply instanceof HostReply.QuestionList list) {
             list.questions().forEach(listed -> getQuestion(listed.question()).recordOutcome(listed.ruling()));
         } else if (reply instanceof HostReply.FeedPage page) {
-            recordFeed(page.rulings(), sentAt);
+            recordFeed(page.listRulings(), sentAt);
         } else if (request instanceof HostRequest.GetRuling read) {
             Check.P1_NO_STALE_NEGATIVE.require(!getQuestion(read.question()).wasRulingSeenBefore(sentAt), detail);
         } else if (request instanceof HostRequest.GetAnswer read && reply instanceof HostReply.AnswerState state) {
@@ -92,13 +107,20 @@ final class RoomRecorder {
 
     void checkHistory() {
         questions.forEach(QuestionRecorder::completeRecord);
+        if (questions.getFirst().isInShow()) {
+            return; // The frames have the show's ruling.
+        }
         Findings findings = new Findings();
         HistoryChecker.checkRoom(history, number -> getQuestion(number).getRules(), findings);
+        checkFindings(cluster.simulator, findings);
+    }
+
+    static void checkFindings(Simulator simulator, Findings findings) {
         for (Findings.Counter counter : Findings.Counter.values()) {
-            cluster.simulator.addToCounter("history." + counter, findings.sumCounts(counter));
+            simulator.addToCounter("history." + counter, findings.sumCounts(counter));
         }
-        cluster.simulator.addToCounter("history.RULINGS", findings.rulingCount);
-        cluster.simulator.addToCounter("history.WALL_TIME_LIMIT_RULINGS", findings.wallTimeLimitCount);
+        simulator.addToCounter("history.RULINGS", findings.rulingCount);
+        simulator.addToCounter("history.WALL_TIME_LIMIT_RULINGS", findings.wallTimeLimitCount);
         Check.HISTORY.require(
                 !findings.hasFailure(),
                 () -> findings.examples.entrySet().stream()
@@ -126,7 +148,7 @@ final class RoomRecorder {
             }
         }
         for (QuestionRecorder omitted : questions.subList(questionCount, questions.size())) {
-            Check.P1_NO_STALE_NEGATIVE.require(!omitted.wasRulingSeenBefore(sentAt), () -> "the feed omits " + omitted);
+            Check.P1_NO_STALE_NEGATIVE.require(!omitted.isFeedEventOwedAt(sentAt), () -> "the feed omits " + omitted);
         }
     }
 }

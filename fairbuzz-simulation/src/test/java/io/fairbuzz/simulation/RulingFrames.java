@@ -1,8 +1,9 @@
 package io.fairbuzz.simulation;
 
 import io.fairbuzz.core.model.PlayerOutcome;
-import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.ShowNotice;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.List;
 import java.util.Locale;
@@ -11,14 +12,24 @@ import java.util.Locale;
 final class RulingFrames {
     private RulingFrames() {}
 
-    static ServerMessage.Ruling createFrame(
-            RulingSummary summary, List<RankingEntry> ranking, ServerMessage.Outcome outcome) {
-        List<ServerMessage.TopEntry> top = ranking.stream()
+    static ServerMessage.Ruling createFrame(SharedRuling ruling, PlayerOutcome outcome) {
+        RulingSummary summary = ruling.summary();
+        List<ServerMessage.TopEntry> top = ruling.top().stream()
                 .limit(RulingSummary.TOP_COUNT)
                 .map(entry -> new ServerMessage.TopEntry(entry.rank(), entry.playerId(), entry.reactionMicros()))
                 .toList();
         return new ServerMessage.Ruling(
-                summary.question(), summary.digest(), summary.winner(), summary.rankedCount(), top, outcome);
+                summary.question(),
+                summary.digest(),
+                summary.winner(),
+                summary.rankedCount(),
+                top,
+                convertOutcome(outcome),
+                null,
+                null,
+                null,
+                ruling.show() == null ? null : convertNotice(ruling.show()),
+                null);
     }
 
     static ServerMessage.Outcome convertOutcome(PlayerOutcome outcome) {
@@ -26,7 +37,21 @@ final class RulingFrames {
                 formatName(outcome.getStatus()),
                 outcome.rank(),
                 outcome.reactionMicros(),
-                formatName(outcome.refusal()));
+                formatName(outcome.refusal()),
+                null,
+                null,
+                true,
+                false,
+                outcome.roomRank());
+    }
+
+    private static ServerMessage.ShowSummary convertNotice(ShowNotice notice) {
+        return new ServerMessage.ShowSummary(
+                notice.showId(),
+                notice.question(),
+                notice.correctCount() == ShowNotice.ABSENT ? null : notice.correctCount(),
+                HostDocuments.convertChoiceCounts(notice.choiceCounts()),
+                notice.roomRankedCount() == ShowNotice.ABSENT ? null : notice.roomRankedCount());
     }
 
     /** Returns null for null. */

@@ -3,17 +3,13 @@ package io.fairbuzz.simulation;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.QuestionSettings;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A room's host: opens one question after another, and keeps reading earlier results from random replicas. */
 final class SimulatedHost {
-    private static final long ATTEMPT_TIMEOUT_MICROS = 1_200_000;
-
-    private final Cluster cluster;
+    private final HostConnection connection;
     private final Simulator simulator;
     private final RoomRecorder room;
     private final BooleanSupplier areFaultsOver;
@@ -22,15 +18,12 @@ final class SimulatedHost {
     SimulatedHost(RoomRecorder room, BooleanSupplier areFaultsOver) {
         this.room = room;
         this.areFaultsOver = areFaultsOver;
-        cluster = room.cluster;
-        simulator = cluster.simulator;
+        connection = new HostConnection(room.cluster, room.shard, room::recordReply);
+        simulator = room.cluster.simulator;
     }
 
-    void createRoom(Runnable onCreated) {
-        sendRequest(new HostRequest.CreateRoom(room.id, room.settings), _ -> {
-            onCreated.run();
-            simulator.scheduleAfter(simulator.drawMicros(0, 4000), this::openNextQuestion);
-        });
+    void startQuestions() {
+        simulator.scheduleAfter(simulator.drawMicros(0, 4000), this::openNextQuestion);
     }
 
     /** Returns whether a question has been ruled that was opened after the last fault, with every player back. */
@@ -43,30 +36,34 @@ final class SimulatedHost {
         QuestionRecorder question = room.addQuestion(drawSettings());
         HostRequest request = new HostRequest.OpenQuestion(room.id, question.number, question.settings);
         simulator.traceEvent(() -> "host sends " + request);
-        sendRequest(request, _ -> {
-            question.record.openedAt = simulator.getTime();
-            if (simulator.drawBoolean(0.15)) {
-                disqualifyPlayer(question, simulator.drawElement(room.players).id);
-            }
-            pollRuling(question, last);
-        });
+        sendRequest(request, _ -> followQuestion(question, last ? () -> finished = true : this::scheduleNextQuestion));
     }
 
-    private void pollRuling(QuestionRecorder question, boolean last) {
+    private void scheduleNextQuestion() {
+        simulator.scheduleAfter(
+                simulator.drawMicros(0, simulator.drawElement(List.of(10, 1000, 4000))), this::openNextQuestion);
+    }
+
+    /** Reads and judges {@code question}, whose opening has just been acknowledged, and runs {@code onRuled} at its ruling. */
+    void followQuestion(QuestionRecorder question, Runnable onRuled) {
+        question.record.openedAt = simulator.getTime();
+        if (simulator.drawBoolean(0.15)) {
+            disqualifyPlayer(question, simulator.drawElement(room.players).id);
+        }
+        pollRuling(question, onRuled);
+    }
+
+    private void pollRuling(QuestionRecorder question, Runnable onRuled) {
         sendRequest(question.createRulingRequest(), reply -> {
             if (reply instanceof HostReply.RulingPage page
                     && page.summary().winner() != null
                     && simulator.drawBoolean(0.3)) {
                 disqualifyPlayer(question, page.summary().winner());
             }
-            if (!(reply instanceof HostReply.RulingPage)) {
-                simulator.scheduleAfter(simulator.drawMicros(20, 500), () -> pollRuling(question, last));
-            } else if (last) {
-                finished = true;
+            if (reply instanceof HostReply.RulingPage) {
+                onRuled.run();
             } else {
-                simulator.scheduleAfter(
-                        simulator.drawMicros(0, simulator.drawElement(List.of(10, 1000, 4000))),
-                        this::openNextQuestion);
+                simulator.scheduleAfter(simulator.drawMicros(20, 500), () -> pollRuling(question, onRuled));
             }
         });
         // These reads go on while the poll above is waiting for an unresponsive replica.
@@ -75,7 +72,7 @@ final class SimulatedHost {
                 audited.createRulingRequest(),
                 new HostRequest.GetAnswer(room.id, audited.number, simulator.drawElement(room.players).id),
                 RoomRecorder.FEED_REQUEST));
-        simulator.scheduleAfter(simulator.drawMicros(0, 3000), () -> sendAttempt(audit, _ -> {}));
+        simulator.scheduleAfter(simulator.drawMicros(0, 3000), () -> connection.sendAttempt(audit, _ -> {}));
     }
 
     private void disqualifyPlayer(QuestionRecorder question, String playerId) {
@@ -89,7 +86,7 @@ final class SimulatedHost {
         });
     }
 
-    private QuestionSettings drawSettings() {
+    QuestionSettings drawSettings() {
         return new QuestionSettings(
                 "{}",
                 simulator.drawElement(List.of(300_000L, 1_000_000L, 2_000_000L, 5_000_000L)),
@@ -103,41 +100,7 @@ final class SimulatedHost {
                 "00");
     }
 
-    /** Retries until a replica gives a definite reply. */
     void sendRequest(HostRequest request, Consumer<HostReply> onReply) {
-        sendAttempt(request, reply -> {
-            if (reply.equals(ShardDriver.UNAVAILABLE)) {
-                simulator.scheduleAfter(simulator.drawMicros(1, 50), () -> sendRequest(request, onReply));
-            } else {
-                onReply.accept(reply);
-            }
-        });
-    }
-
-    /** Calls {@code onReply} once. A reply after the timeout is still checked. */
-    private void sendAttempt(HostRequest request, Consumer<HostReply> onReply) {
-        long sentAt = simulator.getTime();
-        Queue<Consumer<HostReply>> pendingCallback = new ArrayDeque<>(List.of(onReply));
-        Consumer<HostReply> complete = reply -> {
-            if (!pendingCallback.isEmpty()) {
-                pendingCallback.remove().accept(reply);
-            }
-        };
-        Node node = simulator.drawElement(cluster.membersByShard.get(room.shard));
-        simulator.scheduleAfter(
-                node.isRunning() ? ATTEMPT_TIMEOUT_MICROS : 0, () -> complete.accept(ShardDriver.UNAVAILABLE));
-        node.process
-                .replicas
-                .get(room.shard)
-                .serveRequest(
-                        request,
-                        reply -> simulator.scheduleAfter(simulator.drawMicros(0, 5), () -> {
-                            if (!reply.equals(ShardDriver.UNAVAILABLE)) {
-                                simulator.traceEvent(() -> "host receives from " + node + " "
-                                        + reply.getClass().getSimpleName() + " for " + request);
-                                room.recordReply(request, sentAt, reply);
-                            }
-                            complete.accept(reply);
-                        }));
+        connection.sendRequest(request, onReply);
     }
 }

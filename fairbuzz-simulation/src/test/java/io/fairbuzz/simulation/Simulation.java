@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 
 /** One run: rooms play under faults, the faults end, and then the service must finish everything that it owes. */
 final class Simulation {
-    private static final long FAULT_PHASE_MICROS = 35_000_000;
+    static final long FAULT_PHASE_MICROS = 35_000_000;
+
     private static final long LIVENESS_TIMEOUT_MICROS = 60_000_000;
     private static final long STEP_MICROS = 500_000;
 
@@ -28,25 +29,28 @@ final class Simulation {
     private final Simulator simulator;
     private final Cluster cluster;
     private final FaultInjector injector;
-    private final List<RoomRecorder> rooms = new ArrayList<>();
-    private final List<SimulatedHost> hosts = new ArrayList<>();
+    private final Game game;
 
     /** Faults are drawn if {@code script} is null. */
-    private Simulation(Simulator simulator, Consumer<FaultInjector> script) {
+    private Simulation(Simulator simulator, Game.Kind kind, Consumer<FaultInjector> script) {
         this.simulator = simulator;
-        cluster = new Cluster(simulator);
+        cluster = new Cluster(simulator, kind.getMaxShardCount());
         injector = new FaultInjector(cluster, FAULT_PHASE_MICROS, script != null);
         if (script != null) {
             script.accept(injector);
         }
         simulator.traceEvent(() -> injector.profile + " with members " + cluster.membersByShard);
-        for (int remaining = simulator.random.nextInt(1, 4); remaining > 0; remaining--) {
-            addRoom();
-        }
+        game = kind.startGame(cluster, injector);
     }
 
     static Result runSeed(long seed, boolean tracing) {
         return runSimulation(seed, tracing, null);
+    }
+
+    /** {@code kindName} names a {@link Game.Kind}. */
+    static Result runGame(String kindName, long seed, boolean tracing) {
+        return captureResult(
+                seed, tracing, simulator -> new Simulation(simulator, Game.Kind.valueOf(kindName), null).runPhases());
     }
 
     /** Runs the players of {@code seed} under one fault, which only a stopped clock lets their answers survive. */
@@ -60,7 +64,8 @@ final class Simulation {
     }
 
     private static Result runSimulation(long seed, boolean tracing, Consumer<FaultInjector> script) {
-        return captureResult(seed, tracing, simulator -> new Simulation(simulator, script).runPhases());
+        return captureResult(
+                seed, tracing, simulator -> new Simulation(simulator, Game.Kind.ROOMS, script).runPhases());
     }
 
     static Result captureResult(long seed, boolean tracing, Consumer<Simulator> run) {
@@ -77,42 +82,24 @@ final class Simulation {
         return new Result(seed, violation, simulator.counters, simulator.trace);
     }
 
-    private void addRoom() {
-        RoomRecorder room = new RoomRecorder(cluster, injector.faults, simulator.drawElement(RoomRecorder.SETTINGS));
-        List<Node> gateways =
-                simulator.drawBoolean(0.5) ? cluster.nodes : List.of(simulator.drawElement(cluster.nodes));
-        List<SimulatedPlayer> players = new ArrayList<>();
-        for (int remaining = simulator.random.nextInt(1, 15); remaining > 0; remaining--) {
-            PlayerRecorder player = PlayerRecorder.drawPlayer(room, "p" + rooms.size() + (char) ('a' + players.size()));
-            room.players.add(player);
-            players.add(new SimulatedPlayer(player, simulator.drawElement(gateways), FAULT_PHASE_MICROS));
-        }
-        SimulatedHost host = new SimulatedHost(room, injector::areFaultsOver);
-        host.createRoom(() -> players.forEach(SimulatedPlayer::start));
-        rooms.add(room);
-        hosts.add(host);
-    }
-
     private void runPhases() {
         while (!injector.areFaultsOver()) {
             simulator.runUntil(simulator.getTime() + STEP_MICROS);
         }
         long timeoutAt = simulator.getTime() + LIVENESS_TIMEOUT_MICROS;
-        while (!areHostsFinished() && simulator.getTime() < timeoutAt) {
+        while (!game.isFinished() && simulator.getTime() < timeoutAt) {
             simulator.runUntil(simulator.getTime() + STEP_MICROS);
         }
         cluster.logMonitor.checkAgreement();
-        Check.LIVENESS.require(areHostsFinished(), () -> "a room has not completed a round with all its players");
+        Check.LIVENESS.require(game.isFinished(), () -> "a room has not completed a round with all its players");
         simulator.runUntil(simulator.getTime() + DRAIN_MICROS);
-        for (RoomRecorder room : rooms) {
+        for (SimulatedRoom played : game.getRooms()) {
+            RoomRecorder room = played.recorder();
             checkDeliveries(room);
             cluster.listRunningReplicas(room.shard).forEach(replica -> auditReplica(room, replica));
             room.checkHistory();
         }
-    }
-
-    private boolean areHostsFinished() {
-        return hosts.stream().allMatch(SimulatedHost::isFinished);
+        game.checkHistory();
     }
 
     private static void checkDeliveries(RoomRecorder room) {

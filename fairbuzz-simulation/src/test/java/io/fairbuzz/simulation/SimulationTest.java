@@ -62,6 +62,25 @@ class SimulationTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void largeGatewaysKeepTheWinner(WaitScenario scenario) {
+        for (long seed = 0; seed < WAIT_SEED_COUNT / 4; seed++) {
+            assertThat(WaitSimulation.runOnLargeGateways(scenario.name(), seed, false)
+                            .violation())
+                    .as("seed %d", seed)
+                    .isNull();
+        }
+    }
+
+    @Test
+    void largeGatewaysKeepEveryPromise() throws IOException {
+        SeedRunner runner = new SeedRunner(Game.Kind.LARGE_GATEWAYS);
+        runner.runSeeds(FIRST_SEED, Math.ceilDiv(SEED_COUNT, 4));
+
+        assertThat(runner.describeFailures(Path.of("target"))).isEmpty();
+    }
+
     @Test
     void seedDeterminesTheTrace() {
         Set<List<String>> traces = new HashSet<>();

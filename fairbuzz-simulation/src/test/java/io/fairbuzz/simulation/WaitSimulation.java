@@ -8,11 +8,12 @@ import io.fairbuzz.loadtest.history.Interruption;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Plays one question of a {@link WaitScenario} with honest players and the default settings. The seed determines the cluster
- * and all timing. Player 0 is the fastest, and players 0 to 3 are the only ones whose main connections share its node.
+ * and all timing. Player 0 is the fastest, and by default players 0 to 3 are the only ones whose main connections share its node.
  */
 final class WaitSimulation {
     static final int NEIGHBORHOOD_SIZE = 4;
@@ -31,6 +32,8 @@ final class WaitSimulation {
     /** Varies against the phase of the pings. */
     private final long openingAt;
 
+    private List<String> excludedPlayers = List.of();
+    private WaitScenario.Expectation expected;
     private HostReply.RulingPage ruling;
     private long openedAt;
     private long ruledAt;
@@ -38,6 +41,7 @@ final class WaitSimulation {
     private WaitSimulation(Simulator simulator, WaitScenario scenario) {
         this.simulator = simulator;
         this.scenario = scenario;
+        expected = scenario.expectation;
         openingAt = simulator.drawMicros(12_000, 14_000);
         cluster = new Cluster(simulator);
         room = new RoomRecorder(cluster, new ArrayList<>(), RoomRecorder.SETTINGS.getFirst());
@@ -53,7 +57,9 @@ final class WaitSimulation {
                     scenario.setup.usesStandby());
             player.fixedIntent = new Intent(Intent.Behavior.ANSWER, index == 0 ? 150_000 : 300_000, "a");
             room.players.add(player);
-            Node node = index < NEIGHBORHOOD_SIZE ? homeNode : simulator.drawElement(nodes.subList(1, nodes.size()));
+            Node node = index < scenario.setup.neighborhoodSize()
+                    ? homeNode
+                    : simulator.drawElement(nodes.subList(1, nodes.size()));
             players.add(new SimulatedPlayer(player, node, 0));
         }
     }
@@ -63,18 +69,28 @@ final class WaitSimulation {
                 seed, tracing, simulator -> new WaitSimulation(simulator, WaitScenario.valueOf(scenarioName)).run());
     }
 
+    /** Like {@link #runScenario}, on large gateways. They may wait longer, so only the winner is checked. */
+    static Simulation.Result runOnLargeGateways(String scenarioName, long seed, boolean tracing) {
+        return Simulation.captureResult(seed, tracing, simulator -> {
+            var run = new WaitSimulation(simulator, WaitScenario.valueOf(scenarioName));
+            run.enlargeGateways();
+            run.expected = new WaitScenario.Expectation(run.expected.fastestWins(), 0, Long.MAX_VALUE);
+            run.run();
+        });
+    }
+
     /** {@code offsetMillis} counts from the opening. */
     void scheduleAt(long offsetMillis, Runnable action) {
         simulator.scheduleAt(openingAt + offsetMillis * 1000, action);
     }
 
-    void vanish(int index) {
+    void dropPlayer(int index) {
         players.get(index).stopSession(Interruption.Cause.ABSENCE);
     }
 
     void closePage(int index) {
         players.get(index).unloadPage(true);
-        vanish(index);
+        dropPlayer(index);
     }
 
     void stallLink(long durationMillis) {
@@ -88,10 +104,54 @@ final class WaitSimulation {
                         socket.stall.extendStall(ProxyStall.Direction.BOTH, computeTimeAfter(durationMillis)));
     }
 
+    void stallStandby(long durationMillis) {
+        listOpenSockets(0).stream()
+                .filter(socket -> socket.standby)
+                .forEach(socket ->
+                        socket.stall.extendStall(ProxyStall.Direction.BOTH, computeTimeAfter(durationMillis)));
+    }
+
     void stallUplinks(long durationMillis) {
         listOpenSockets(0)
                 .forEach(socket ->
                         socket.stall.extendStall(ProxyStall.Direction.UPLINK, computeTimeAfter(durationMillis)));
+    }
+
+    void stallHomeUplink(long durationMillis) {
+        homeNode.proxyStall.extendStall(ProxyStall.Direction.UPLINK, computeTimeAfter(durationMillis));
+    }
+
+    /** Stalls the node with the most connections among those that do not lead the room. */
+    void stallFollowerUplink(long durationMillis) {
+        cluster.nodes.stream()
+                .filter(node -> node.process.replicas.values().stream()
+                        .noneMatch(replica -> replica.shard == room.shard && replica.raft.isLeader()))
+                .max(Comparator.comparingInt(node -> node.process.sockets.size()))
+                .orElseThrow()
+                .proxyStall
+                .extendStall(ProxyStall.Direction.UPLINK, computeTimeAfter(durationMillis));
+    }
+
+    void stallAllDownlinks(long durationMillis) {
+        cluster.nodes.forEach(
+                node -> node.proxyStall.extendStall(ProxyStall.Direction.DOWNLINK, computeTimeAfter(durationMillis)));
+    }
+
+    /** Stalls the downlinks of player 0 once a new standby has sent its join. */
+    void stallAtStandbyJoin() {
+        if (listOpenSockets(0).stream().anyMatch(socket -> socket.standby && socket.joinSent && !socket.isJoined())) {
+            listOpenSockets(0)
+                    .forEach(socket ->
+                            socket.stall.extendStall(ProxyStall.Direction.DOWNLINK, computeTimeAfter(20_000)));
+        } else {
+            simulator.scheduleAfter(POLL_INTERVAL_MICROS, this::stallAtStandbyJoin);
+        }
+    }
+
+    /** Makes player 0 the only one whom the question awaits. */
+    void excludeOtherPlayers() {
+        excludedPlayers =
+                room.players.stream().skip(1).map(player -> player.id).sorted().toList();
     }
 
     /** The other players react 50 ms later than player 0. */
@@ -109,6 +169,14 @@ final class WaitSimulation {
         }
     }
 
+    /** Resets the main connection of player 0, whose client learns of that after about 1 s. */
+    void resetMainConnection() {
+        listOpenSockets(0).stream().filter(socket -> !socket.standby).forEach(socket -> {
+            socket.reset(Connection.ABNORMAL_CLOSURE);
+            socket.stall.extendStall(ProxyStall.Direction.DOWNLINK, computeTimeAfter(1050));
+        });
+    }
+
     /** Holds the new connections of the first {@code playerCount} players. */
     void holdJoins(int playerCount, long durationMillis) {
         players.subList(0, playerCount)
@@ -117,6 +185,31 @@ final class WaitSimulation {
 
     void blockAllClients(long durationMillis) {
         cluster.nodes.forEach(node -> node.clientsBlockedUntil = computeTimeAfter(durationMillis));
+    }
+
+    /** Makes every gateway extend its clients' timeouts. */
+    void enlargeGateways() {
+        cluster.initializeGateways(gateway -> gateway.setMaxSmallConnectionCount(0));
+    }
+
+    /** Like {@link #enlargeGateways}, and makes them congested. */
+    void congestGateways() {
+        cluster.initializeGateways(gateway -> {
+            gateway.setMaxSmallConnectionCount(0);
+            gateway.forceCongestion();
+        });
+    }
+
+    /** Blocks the channels between the node of player 0 and the other nodes. */
+    void partitionHomeNode(long durationMillis) {
+        for (Node peer : listOtherNodes()) {
+            homeNode.peerChannels.get(peer.id).blockedUntil = computeTimeAfter(durationMillis);
+            peer.peerChannels.get(homeNode.id).blockedUntil = computeTimeAfter(durationMillis);
+        }
+    }
+
+    void blockClientsOfOtherNodes(long durationMillis) {
+        listOtherNodes().forEach(node -> node.clientsBlockedUntil = computeTimeAfter(durationMillis));
     }
 
     void killHomeNode() {
@@ -148,8 +241,8 @@ final class WaitSimulation {
                 _ -> players.forEach(SimulatedPlayer::startSession));
         scenario.script.accept(this);
         scheduleAt(0, () -> {
-            var settings =
-                    new QuestionSettings("{}", scenario.setup.windowMillis() * 1000L, 0, null, null, List.of(), "00");
+            var settings = new QuestionSettings(
+                    "{}", scenario.setup.windowMillis() * 1000L, 0, null, null, excludedPlayers, "00");
             QuestionRecorder question = room.addQuestion(settings);
             host.sendRequest(new HostRequest.OpenQuestion(room.id, 1, settings), _ -> {
                 openedAt = simulator.getTime();
@@ -162,7 +255,6 @@ final class WaitSimulation {
         Check.LIVENESS.require(ruling != null, () -> scenario + " has no ruling");
         String winner = ruling.summary().winner();
         long waitMillis = (ruledAt - openedAt) / 1000;
-        WaitScenario.Expectation expected = scenario.expectation;
         Check.WAIT_FOLLOWS_THE_TABLE.require(
                 winner != null
                         && (!expected.fastestWins() || winner.equals("p0"))
@@ -180,6 +272,10 @@ final class WaitSimulation {
                 simulator.scheduleAfter(POLL_INTERVAL_MICROS, () -> pollRuling(question));
             }
         });
+    }
+
+    private List<Node> listOtherNodes() {
+        return cluster.nodes.stream().filter(node -> !node.equals(homeNode)).toList();
     }
 
     private List<ClientSocket> listOpenSockets(int index) {

@@ -2,21 +2,11 @@ package io.fairbuzz.cli.backup;
 
 import io.fairbuzz.cli.cluster.AdminClient;
 import io.fairbuzz.client.host.HostApiException;
-import io.fairbuzz.core.archive.BackupPage;
-import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.NodeProtocol;
-import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.files.DurableFiles;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 
 /** Saves a running cluster to a {@link BackupFile}. */
 final class BackupExporter {
@@ -55,21 +45,16 @@ final class BackupExporter {
                     + ", but this release needs at least " + NodeProtocol.VERSION_4
                     + "; take the backup with the `fairbuzz` command of the cluster's release");
         }
-        Map<Integer, Integer> pageCounts = new TreeMap<>();
         String signingKeyId = client.listSigningKeyIds().getFirst();
         DurableFiles.createFile(file, partialFile -> {
-            try (ZipOutputStream zip =
-                    new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
-                zip.setLevel(1);
+            try (BackupWriter writer = new BackupWriter(partialFile)) {
                 // An idempotency key is stored before its room, in the same or a lower shard.
                 // Descending order therefore saves each room's key.
                 for (ClusterStatus.ShardStatus shard : status.shards().reversed()) {
                     long checkpointId = client.createCheckpoint(shard.shard());
-                    pageCounts.put(shard.shard(), saveShard(shard.shard(), checkpointId, zip));
+                    writer.writeShard(shard.shard(), afterKey -> exportPage(shard.shard(), checkpointId, afterKey));
                 }
-                zip.putNextEntry(new ZipEntry(BackupFile.INDEX_ENTRY));
-                zip.write(ClusterJson.encodeValue(
-                        new BackupFile.Index(readFormatVersion(status), pageCounts, signingKeyId)));
+                writer.writeIndex(readFormatVersion(status), signingKeyId);
             }
         });
         return status.shards().size();
@@ -85,20 +70,6 @@ final class BackupExporter {
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IOException("the backup was interrupted", exception);
-        }
-    }
-
-    private int saveShard(int shard, long checkpointId, ZipOutputStream zip) throws IOException {
-        byte[] afterKey = new byte[0];
-        for (int page = 0; ; page++) {
-            byte[] bytes = exportPage(shard, checkpointId, afterKey);
-            List<StoredValue> values = BackupPage.decode(bytes).values();
-            if (values.isEmpty()) {
-                return page;
-            }
-            zip.putNextEntry(new ZipEntry(BackupFile.getEntryName(shard, page)));
-            zip.write(bytes);
-            afterKey = values.getLast().key();
         }
     }
 

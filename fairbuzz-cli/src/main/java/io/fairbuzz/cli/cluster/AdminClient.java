@@ -6,11 +6,14 @@ import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
 import io.fairbuzz.loadtest.faults.Polling;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
+import io.fairbuzz.protocol.cluster.ChangeCheckpoint;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.cluster.ImportProgress;
 import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.host.KeyList;
+import io.fairbuzz.protocol.host.KeyRevocation;
 import io.fairbuzz.protocol.signing.PublicSigningKey;
 import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.fairbuzz.server.config.NodeConfig;
@@ -26,7 +29,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A blocking client of the {@code /v1/cluster} routes. */
+/** A blocking client of the operator's routes. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration CONTROL_LEADER_TIMEOUT = Duration.ofSeconds(15);
 
@@ -57,15 +60,29 @@ public final class AdminClient implements AutoCloseable {
     /** A deposed control leader can still report its old map. The feed partitions come from a confirmed one. */
     private boolean hasAllShards(ClusterStatus status) throws IOException {
         return status.shards().stream()
-                .map(shard -> String.valueOf(shard.shard()))
+                .map(ClusterStatus.ShardStatus::shard)
                 .collect(Collectors.toSet())
-                .containsAll(HostJson.decode(sendRequest("GET", "/v1/feeds"), FeedPartitions.class)
-                        .partitions());
+                .containsAll(listShardIds());
+    }
+
+    /** Returns the shards that can hold rooms, from a confirmed map. */
+    public List<Integer> listShardIds() throws IOException {
+        return HostJson.decode(sendRequest("GET", "/v1/feeds"), FeedPartitions.class).partitions().stream()
+                .map(Integer::valueOf)
+                .toList();
     }
 
     public void setDraining(String nodeId, boolean draining) throws IOException {
         String path = "/v1/cluster/nodes/" + NodeConfig.parseNodeId(nodeId) + "/drain";
         awaitBody(client.sendFenced("/v1/cluster", draining ? "PUT" : "DELETE", path, null));
+    }
+
+    public KeyList listKeys() throws IOException {
+        return awaitResult(client.listKeys());
+    }
+
+    public KeyRevocation revokeKey(String keyId) throws IOException {
+        return awaitResult(client.revokeKey(keyId));
     }
 
     /** Returns the IDs of the cluster's public keys. The first one signs. */
@@ -80,7 +97,22 @@ public final class AdminClient implements AutoCloseable {
                 .checkpointId();
     }
 
-    /** {@code checkpointId} is null for a cluster at protocol version 2, which has no checkpoints. */
+    /** Opens a checkpoint of the changes after the log entry {@code afterIndex}, or of all values if that is null. */
+    public ChangeCheckpoint openChanges(
+            String clusterId, int shard, @Nullable Long afterIndex, @Nullable Long replacedCheckpointId)
+            throws IOException {
+        String target = getShardPath(shard) + "/changes?cluster_id=" + clusterId
+                + (afterIndex == null ? "" : "&after_index=" + afterIndex)
+                + (replacedCheckpointId == null ? "" : "&replaces=" + replacedCheckpointId);
+        return HostJson.decode(sendRequest("POST", target), ChangeCheckpoint.class);
+    }
+
+    /** A null {@code position} ends the shard's continuous backup. */
+    public void setArchivedPosition(String clusterId, int shard, @Nullable Long position) throws IOException {
+        String target = getShardPath(shard) + "/archived-position?cluster_id=" + clusterId;
+        sendRequest(position == null ? "DELETE" : "PUT", position == null ? target : target + "&position=" + position);
+    }
+
     public byte[] exportPage(int shard, long checkpointId, byte[] afterKey) throws IOException {
         return sendRequest(
                 "GET",
@@ -113,8 +145,12 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private static byte[] awaitBody(CompletableFuture<HostResponse> response) throws IOException {
+        return awaitResult(response.thenApply(HostResponse::requireSuccess)).body();
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> result) throws IOException {
         try {
-            return response.thenApply(HostResponse::requireSuccess).join().body();
+            return result.join();
         } catch (CompletionException exception) {
             Throwable cause = Objects.requireNonNullElse(exception.getCause(), exception);
             String certificateProblem = TlsFailures.findCertificateProblem(cause);

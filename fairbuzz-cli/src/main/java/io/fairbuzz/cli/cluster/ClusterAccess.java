@@ -48,7 +48,7 @@ public final class ClusterAccess {
                     .withTrustedCertificatesFile(manifest.selectCaFile(trustedCertificatesFile));
         }
         String apiKey =
-                keysFile != null ? KeyFile.read(keysFile).apiKeys().getFirst() : System.getenv("FAIRBUZZ_API_KEY");
+                keysFile != null ? KeyFile.read(keysFile).selectOperatorSecret() : System.getenv("FAIRBUZZ_API_KEY");
         if (apiKey == null) {
             throw new IllegalArgumentException("--url needs --keys-file or the environment variable FAIRBUZZ_API_KEY");
         }

@@ -5,6 +5,7 @@ import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.config.Seed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,12 +29,14 @@ final class ClusterInitCommand implements Callable<Integer> {
 
     @Option(
             names = "--seeds",
-            required = true,
             split = ",",
             paramLabel = "NODE_ID@HOST:PORT",
             description =
                     "The 3 or 5 nodes, on different machines, that found the control group, with their node ports.")
-    private List<String> seeds;
+    private List<String> seeds = new ArrayList<>();
+
+    @Option(names = "--for-helm", description = "In place of --seeds, which the Helm chart supplies.")
+    private boolean isForHelm;
 
     @Option(
             names = "--nodes",
@@ -58,13 +61,22 @@ final class ClusterInitCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         List<String> founders =
                 seeds.stream().map(Seed::parse).map(Seed::nodeId).toList();
-        if (founders.size() != 3 && founders.size() != 5) {
+        if (isForHelm != seeds.isEmpty()) {
+            throw new IllegalArgumentException("give exactly one of --seeds and --for-helm");
+        }
+        if (isForHelm && (initialNodeCount != null || !replicationFactor.equals("3"))) {
+            throw new IllegalArgumentException(
+                    "--for-helm takes neither --nodes nor --replication-factor; set the chart's replicationFactor");
+        }
+        if (!isForHelm && founders.size() != 3 && founders.size() != 5) {
             throw new IllegalArgumentException("--seeds needs 3 or 5 nodes, got " + String.join(",", seeds));
         }
         Map<String, String> settings = new HashMap<>();
-        settings.put("cluster.seeds", String.join(",", seeds));
-        settings.put("cluster.founders", String.join(",", founders));
-        settings.put("cluster.replication_factor", replicationFactor);
+        if (!isForHelm) {
+            settings.put("cluster.seeds", String.join(",", seeds));
+            settings.put("cluster.founders", String.join(",", founders));
+            settings.put("cluster.replication_factor", replicationFactor);
+        }
         if (initialNodeCount != null) {
             settings.put("cluster.initial_node_count", initialNodeCount.toString());
         }
@@ -74,6 +86,13 @@ final class ClusterInitCommand implements Callable<Integer> {
         settings.putAll(extraSettings);
         ClusterDirectory directory = new ClusterDirectory(outputDirectory);
         directory.initializeCluster(settings, restore == null ? KeyFile.generate() : restore.readClientKeys());
+        if (isForHelm) {
+            System.out.printf(
+                    "Keep %s, which holds secret keys, and create the chart's Secret:%n"
+                            + "  kubectl create secret generic fairbuzz --from-file=%s --from-file=%s%n",
+                    outputDirectory, directory.getConfigFile(), directory.getKeysDirectory());
+            return 0;
+        }
         System.out.printf(
                 "Copy %s, which holds secret keys, to every machine. Then start each node:%n"
                         + "  fairbuzz node --config %s --node-id ID --host HOST --data-dir DIR%n",

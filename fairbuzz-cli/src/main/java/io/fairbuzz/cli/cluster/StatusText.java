@@ -87,7 +87,7 @@ final class StatusText {
         return replica.nodeId() + (notes.isEmpty() ? "" : " (" + String.join(", ", notes) + ")");
     }
 
-    private static String formatTable(List<List<Object>> rows) {
+    static String formatTable(List<List<Object>> rows) {
         int[] widths = new int[rows.getFirst().size()];
         for (List<Object> row : rows) {
             for (int column = 0; column < widths.length; column++) {

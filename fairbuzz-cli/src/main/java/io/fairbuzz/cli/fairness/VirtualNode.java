@@ -9,8 +9,8 @@ import io.fairbuzz.core.gateway.StampSigner;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.ShardState;
-import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.SilenceMonitor;
@@ -114,7 +114,7 @@ final class VirtualNode implements ShardNetwork, ReplicaEnvironment {
                 if (nextTickAt == dueAt) {
                     nextTickAt = Long.MAX_VALUE;
                     while (gateway.sendQueuedPrompts()) {}
-                    scheduleTick(Math.min(gateway.tick(dueAt, GatewayLoad.IDLE), replica.flush()));
+                    scheduleTick(Math.min(gateway.runTimers(dueAt, GatewayLoad.IDLE), replica.flush()));
                 }
             });
         }

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
-/** Saves the classes that a temporary node loads during its start and warm-up. See journal/start-up.md. */
+/** Saves the classes that a temporary node loads during its start and warm-up. See journal/decisions/start-up.md. */
 @Command(
         name = "archive-classes",
         description = "Shortens the start of every node of this installation. Repeat it after an update of the JDK.")

@@ -30,12 +30,14 @@ public record ClusterDirectory(Path path) {
         return Files.exists(getConfigFile());
     }
 
-    /** Validates {@code settings}, stores the keys and writes the configuration file last. */
+    /** Validates {@code settings} unless the seeds are left to the nodes' arguments, stores the keys and writes the configuration file last. */
     public void initializeCluster(Map<String, String> settings, KeyFile clientKeys) throws IOException {
         if (isInitialized()) {
             throw new IllegalArgumentException(getConfigFile() + " already exists; its cluster's keys were kept");
         }
-        ClusterConfig.parse(new Settings(settings, path));
+        if (settings.containsKey("cluster.seeds")) {
+            ClusterConfig.parse(new Settings(settings, path));
+        }
         Files.createDirectories(getKeysDirectory());
         Files.setPosixFilePermissions(getKeysDirectory(), PosixFilePermissions.fromString("rwx------"));
         CertificateAuthority.generate().save(getKeysDirectory());
@@ -45,8 +47,7 @@ public record ClusterDirectory(Path path) {
 
     public String readApiKey() throws IOException {
         return KeyFile.read(getKeysDirectory().resolve(ClientSecurityConfig.KEYS_FILE_NAME))
-                .apiKeys()
-                .getFirst();
+                .selectOperatorSecret();
     }
 
     static void writeSettings(Path file, String comment, Map<String, String> settings) throws IOException {

@@ -12,10 +12,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Command lines that run this program in another JVM, from any working directory. */
 public final class JavaCommand {
+    /** The first JDK whose default collector is G1 on every machine; see node-jvm.options. */
+    private static final int DEFAULT_G1_JAVA_VERSION = 27;
+
     private JavaCommand() {}
 
     /** An empty {@code cpus} sets no affinity. {@code taskset} executes the JVM in place, so the PID is the JVM's. */
@@ -42,14 +44,21 @@ public final class JavaCommand {
 
     /** Returns the options in node-jvm.options, followed by those in FAIRBUZZ_NODE_JAVA_OPTIONS. */
     public static List<String> readNodeJvmOptions() throws IOException {
+        return readNodeJvmOptions(
+                Runtime.version().feature(), System.getenv().getOrDefault("FAIRBUZZ_NODE_JAVA_OPTIONS", ""));
+    }
+
+    static List<String> readNodeJvmOptions(int javaVersion, String extraOptions) throws IOException {
+        List<String> lines = new ArrayList<>();
         try (InputStream input = Objects.requireNonNull(Main.class.getResourceAsStream("/node-jvm.options"))) {
-            return Stream.concat(
-                            new String(input.readAllBytes(), StandardCharsets.UTF_8).lines(),
-                            Arrays.stream(System.getenv()
-                                    .getOrDefault("FAIRBUZZ_NODE_JAVA_OPTIONS", "")
-                                    .split("\\s+")))
-                    .filter(line -> !line.isBlank() && !line.startsWith("#"))
-                    .toList();
+            new String(input.readAllBytes(), StandardCharsets.UTF_8).lines().forEach(lines::add);
         }
+        if (javaVersion < DEFAULT_G1_JAVA_VERSION) {
+            lines.add("-XX:+AlwaysActAsServerClassMachine");
+        }
+        lines.addAll(List.of(extraOptions.split("\\s+")));
+        return lines.stream()
+                .filter(line -> !line.isBlank() && !line.startsWith("#"))
+                .toList();
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a node's process. The cluster directory holds {@code ID.properties}, {@code ID/node.log} and {@code ID/data}. */
 final class LocalNode {
+    private static final int MAX_UNPINNED_PROCESSOR_COUNT = 4;
     private static final int MIN_HEAP_MEBIBYTES = 256;
     private static final int MAX_HEAP_MEBIBYTES = 1024;
     private static final int LOG_TAIL_LINE_COUNT = 15;
@@ -51,9 +52,9 @@ final class LocalNode {
         List<Integer> cpus = CpuList.selectShare(options.serverCpus(), slot.index(), options.nodeCount());
         List<String> jvmOptions = new ArrayList<>();
         if (cpus.isEmpty()) {
-            // Every thread pool is sized from the processor count, and the nodes share this machine.
+            // Every thread pool is sized from the processor count, and the nodes share this machine with their clients.
             int processorCount = Runtime.getRuntime().availableProcessors() / options.nodeCount();
-            jvmOptions.add("-XX:ActiveProcessorCount=" + Math.max(1, processorCount));
+            jvmOptions.add("-XX:ActiveProcessorCount=" + Math.clamp(processorCount, 1, MAX_UNPINNED_PROCESSOR_COUNT));
         }
         jvmOptions.add("-Xmx" + computeHeapMebibytes(options.nodeCount()) + "m");
         JavaCommand.findClassArchivePath()

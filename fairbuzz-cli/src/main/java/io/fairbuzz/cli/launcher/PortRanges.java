@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * Finds unused loopback ports. A port is not reserved until a node binds it, so concurrent test processes need disjoint
  * values of the environment variable {@code FAIRBUZZ_PORT_RANGE}.
  */
-final class PortRanges {
+public final class PortRanges {
     /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
     private static final String DEFAULT_RANGE = "2048-9999";
 
@@ -22,7 +22,7 @@ final class PortRanges {
 
     private PortRanges() {}
 
-    static int findFreeRange(int portCount) throws IOException {
+    public static int findFreeRange(int portCount) throws IOException {
         String range = System.getenv().getOrDefault("FAIRBUZZ_PORT_RANGE", DEFAULT_RANGE);
         Matcher bounds = RANGE_PATTERN.matcher(range);
         if (!bounds.matches()) {

@@ -5,6 +5,7 @@ import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import io.fairbuzz.client.player.StandbyMode;
 import io.fairbuzz.loadtest.faults.Fault;
+import io.fairbuzz.loadtest.faults.Regions;
 import io.fairbuzz.loadtest.generator.Coordinator;
 import io.fairbuzz.loadtest.generator.ThreadPriorities;
 import io.fairbuzz.loadtest.generator.WorkerSizing;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +95,10 @@ public final class LoadCommand implements Callable<Integer> {
         Path directory = Files.createTempDirectory(output.path(), "cluster-");
         LocalClusterOptions clusterOptions =
                 LocalClusterOptions.of(directory, size).withBasePort(basePort);
+        if (output.workload().hasRegions()) {
+            clusterOptions =
+                    clusterOptions.withNodeSettings(slot -> Map.of("node.zone", Regions.getZone(slot.index())));
+        }
         System.out.println("Starting " + size + " nodes in " + directory);
         Report report;
         try (LocalCluster cluster = LocalCluster.start(

@@ -124,7 +124,11 @@ final class WorkerCommand implements Callable<Integer> {
         if (threadCount < 1) {
             throw new IllegalArgumentException("--threads must be at least 1, but is " + threadCount);
         }
-        int sharedRoomCount = new Population(workload, workerCount).getSharedRoomCount();
+        if (workload.show() != null && roomIds.size() != 1) {
+            throw new IllegalArgumentException(
+                    "the workers share a show: pass the output of `load create-rooms` as --room-ids");
+        }
+        int sharedRoomCount = workload.show() == null ? new Population(workload, workerCount).getSharedRoomCount() : 0;
         if (roomIds.size() < sharedRoomCount) {
             throw new IllegalArgumentException("the workers share " + sharedRoomCount
                     + " rooms: pass the output of `load create-rooms` as --room-ids");
@@ -132,8 +136,9 @@ final class WorkerCommand implements Callable<Integer> {
     }
 
     private int runChildProcess(Workload workload) throws IOException, InterruptedException {
-        if (!workload.faults().isEmpty()) {
-            throw new IllegalArgumentException("faults need the nodes and all workers on one machine: use `load`");
+        if (!workload.faults().isEmpty() || workload.hasRegions()) {
+            throw new IllegalArgumentException(
+                    "faults and regions need the nodes and all workers on one machine: use `load`");
         }
         Path manifestFile = WorkloadOptions.requireOption(options.manifestFile, "--cluster");
         List<String> arguments = new ArrayList<>(listArguments(manifestFile, workerIndex, roomIds, threadCount));

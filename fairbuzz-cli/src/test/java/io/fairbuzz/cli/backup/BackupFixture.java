@@ -25,7 +25,10 @@ import java.util.zip.ZipOutputStream;
 
 /** One shard's state machine, from which tests write backup files. */
 final class BackupFixture {
-    final ShardState state = new ShardState(new Archive(new MemoryStore()));
+    static final QuestionSettings SETTINGS = new QuestionSettings("1", 1, 0, null, null, List.of(), "00");
+
+    final MemoryStore store = new MemoryStore();
+    final ShardState state = new ShardState(new Archive(store));
 
     /** Writes one page for each shard. */
     static Path writeFile(Path file, int formatVersion, Map<Integer, BackupPage> pagesByShard) throws IOException {
@@ -47,8 +50,11 @@ final class BackupFixture {
     }
 
     void ruleQuestion(String roomId, int number) {
-        state.applyRecord(new LogRecord.OpenQuestion(
-                roomId, number, new QuestionSettings("1", 1, 0, null, null, List.of(), "00")));
+        ruleQuestion(roomId, number, SETTINGS);
+    }
+
+    void ruleQuestion(String roomId, int number, QuestionSettings settings) {
+        state.applyRecord(new LogRecord.OpenQuestion(roomId, number, settings));
         Question question = state.findOpenQuestion(roomId, number);
         var close = new CloseEvidence(CloseEvidence.Reason.ALL_RESPONDED, 1, 1, 0, false);
         String digest = RankingBuilder.computeRanking(roomId, question, close.reason(), Ranking.FORMAT)

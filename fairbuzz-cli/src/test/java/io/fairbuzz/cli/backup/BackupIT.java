@@ -21,9 +21,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class BackupIT {
     static final String WORKLOAD = """
             {"name": "backup", "seed": 1, "rooms": 12, "players": 400, "rounds": 4, "round_interval_ms": 1500,

@@ -79,10 +79,11 @@ record RestoreHistory(
         return events.stream().filter(event -> event.type().equals(type)).toList();
     }
 
-    /** The original cluster may have deleted the room after the backup. */
+    /** The original cluster may have deleted the room after the backup, which keeps only an event's actor and time. */
     private static boolean isSameEvent(FeedEvent restored, FeedEvent original) {
         return original.equals(restored)
                 || original.equals(FeedEvent.withoutOutcome(
-                        restored.position(), "erased", restored.roomId(), restored.question(), false));
+                                restored.position(), "erased", restored.roomId(), restored.question(), false)
+                        .withAttribution(restored.actor(), restored.time()));
     }
 }

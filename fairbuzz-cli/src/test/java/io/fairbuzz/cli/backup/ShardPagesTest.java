@@ -13,6 +13,7 @@ import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.Withholding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a shard holds after the pages of a backup file. */
 class ShardPagesTest {
@@ -67,7 +70,7 @@ class ShardPagesTest {
         values.addAll(original.exportValues(FEED_PREFIX + 1, Byte.MAX_VALUE));
         restoreFirstShard(1, Map.of(0, new BackupPage(2, values)));
 
-        assertThat(restored.getRulingCount()).isEqualTo(3);
+        assertThat(restored.getFeedLength()).isEqualTo(3);
         assertThat(restored.findRoom("old").getLastRuled()).isEqualTo(2);
         assertThat(archive.findRuling("old", 3)).isNull();
         assertThat(archive.listJudgements("old", 1)).singleElement().matches(stored -> "ana".equals(stored.playerId()));
@@ -82,7 +85,7 @@ class ShardPagesTest {
 
         assertThat(restored.findRoom("new")).isNull();
         assertThat(archive.findRuling("new", 1)).isNull();
-        assertThat(restored.getRulingCount()).isEqualTo(4);
+        assertThat(restored.getFeedLength()).isEqualTo(4);
         assertThat(archive.getRooms().isDeleted("deleted")).isTrue();
         assertThat(restored.findRoom("old").getLastRuled()).isEqualTo(2);
         assertThat(restored.findRoom("old").isClosed()).isFalse();
@@ -118,6 +121,29 @@ class ShardPagesTest {
         restoreFirstShard(1, Map.of(0, original.exportPage(1)));
 
         assertThat(archive.getRoster().listEntries("old", "", 9)).containsExactly(new RosterEntry("ana", true, null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rulingAwaitsTheHostAlsoIfItsBodyIsOnALaterPage(boolean restartsAfterEachPage) {
+        original.ruleQuestion("old", 2, BackupFixture.SETTINGS.withWithholding(Withholding.UNTIL_RELEASE));
+        List<StoredValue> reversed = original.exportValues(0, Byte.MAX_VALUE).reversed();
+        BackupFixture target = new BackupFixture();
+        ShardState state = target.state;
+
+        for (int index = 0; index < reversed.size(); index++) {
+            // A new primary would release a listed question that has no body.
+            assertThat(state.getWithheldRulings().getQuestionsByRoom()).isEmpty();
+            state.applyRecord(new LogRecord.ImportPage(
+                    new RestorePage("a", index, index == reversed.size() - 1, 0, List.of(reversed.get(index)))));
+            if (restartsAfterEachPage) {
+                state.saveLiveState();
+                state = new ShardState(new Archive(target.store));
+            }
+        }
+
+        assertThat(state.findWithheldRuling("old")).isEqualTo(2);
+        assertThat(state.awaitsHostRelease("old")).isTrue();
     }
 
     /** The header of room {@code old} is read last, after that of room {@code new} was missed. */

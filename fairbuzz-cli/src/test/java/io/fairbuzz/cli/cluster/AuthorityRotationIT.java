@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 /** Follows the steps of docs/operations.md. Node n3 has an issued certificate, and the others have {@code ca.key}. */
 @Tag("slow")
 class AuthorityRotationIT extends ClusterFixture {
-    private static final int ROUND_COUNT = 40;
+    /** The load must outlast nine restarts, which take over 160 s on a busy machine. */
+    private static final int ROUND_COUNT = 65;
 
     @Test
     void replacesTheAuthorityWhileGamesContinue() throws Exception {

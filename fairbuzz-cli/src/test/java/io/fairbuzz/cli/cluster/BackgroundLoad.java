@@ -73,6 +73,12 @@ record BackgroundLoad(Process process, Path logFile, int roundCount) implements 
 
     /** Asserts that rounds were still being played up to this call. */
     void assertStillPlaying() throws IOException {
+        System.out.printf(
+                "The load has ended %d of %d rounds%n",
+                Files.readAllLines(logFile).stream()
+                        .filter(line -> line.startsWith("Round "))
+                        .count(),
+                roundCount);
         assertThat(process.isAlive() && !hasEndedRound(roundCount - 1))
                 .as(Files.readString(logFile))
                 .isTrue();

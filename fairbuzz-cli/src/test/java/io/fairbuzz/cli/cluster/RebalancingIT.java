@@ -14,6 +14,7 @@ import io.fairbuzz.protocol.host.RoomRequest;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -23,8 +24,13 @@ import org.junit.jupiter.api.Test;
 class RebalancingIT extends ClusterFixture {
     private static final int PLAYER_COUNT = 300;
 
+    /** One too few for any move. The others join during the first question, so that no move can overlap its opening. */
+    private static final int EARLY_PLAYER_COUNT = 255;
+
     /** Longer than the control leader takes to order moves, so that they are due during the first question. */
-    private static final long FIRST_REACTION_MICROS = 10_000_000;
+    private static final long MOVE_DELAY_MILLIS = 10_000;
+
+    private final CompletableFuture<Void> firstAnswersDue = new CompletableFuture<>();
 
     @Test
     void placesRoomsByExpectedSizeAndReturnsPlayersToThePrimaryBetweenQuestions() throws Exception {
@@ -45,46 +51,60 @@ class RebalancingIT extends ClusterFixture {
             List<String> playerIds = IntStream.range(0, PLAYER_COUNT)
                     .mapToObj(index -> "p" + index)
                     .toList();
-            for (PlayerGrant grant : host.createTokens(roomId, playerIds).join()) {
-                players.joinRoom(grant.token(), grant.endpoints().subList(1, 2), createListener(players));
-            }
-            waitForRemotePlayers(PLAYER_COUNT);
-            playUndisturbedQuestion(host, roomId, 1);
-            waitForRemotePlayers(0);
-            playUndisturbedQuestion(host, roomId, 2);
+            List<PlayerGrant> grants = host.createTokens(roomId, playerIds).join();
+            joinRemotely(players, grants.subList(0, EARLY_PLAYER_COUNT));
+            waitForRemotePlayers(EARLY_PLAYER_COUNT, EARLY_PLAYER_COUNT);
+            openQuestion(host, roomId, 1);
+            joinRemotely(players, grants.subList(EARLY_PLAYER_COUNT, PLAYER_COUNT));
+            waitForRemotePlayers(PLAYER_COUNT, PLAYER_COUNT);
+            Thread.sleep(MOVE_DELAY_MILLIS);
+            waitForRemotePlayers(PLAYER_COUNT, PLAYER_COUNT);
+            firstAnswersDue.complete(null);
+            assertUndisturbedRuling(host, roomId, 1, EARLY_PLAYER_COUNT);
+
+            waitForRemotePlayers(PLAYER_COUNT, 0);
+            openQuestion(host, roomId, 2);
+            assertUndisturbedRuling(host, roomId, 2, PLAYER_COUNT);
         }
     }
 
-    private void waitForRemotePlayers(int expectedCount) throws Exception {
+    private void joinRemotely(PlayerClient players, List<PlayerGrant> grants) {
+        for (PlayerGrant grant : grants) {
+            players.joinRoom(grant.token(), grant.endpoints().subList(1, 2), createListener(players));
+        }
+    }
+
+    private void waitForRemotePlayers(int playerCount, int expectedCount) throws Exception {
         waitForStatus(
                 expectedCount + " remote players",
                 status -> status.shards().stream()
                                         .mapToInt(shard -> shard.playerCount())
                                         .sum()
-                                == PLAYER_COUNT
+                                == playerCount
                         && status.nodes().stream()
                                         .mapToInt(node -> node.remotePlayerCount())
                                         .sum()
                                 == expectedCount);
     }
 
-    private static void playUndisturbedQuestion(HostClient host, String roomId, int question) {
-        host.openQuestion(roomId, question, QuestionBody.of("Buzz!").withAnswerWindowMs(15_000))
+    private static void openQuestion(HostClient host, String roomId, int question) {
+        host.openQuestion(roomId, question, QuestionBody.of("Buzz!").withAnswerWindowMs(120_000))
                 .join();
+    }
 
-        assertThat(host.awaitRuling(roomId, question).join().rankedCount()).isEqualTo(PLAYER_COUNT);
+    private static void assertUndisturbedRuling(HostClient host, String roomId, int question, int answerCount) {
+        assertThat(host.awaitRuling(roomId, question).join().rankedCount()).isEqualTo(answerCount);
         assertThat(host.listAnswers(roomId, question, null, PLAYER_COUNT).join().answers())
-                .hasSize(PLAYER_COUNT)
+                .hasSize(answerCount)
                 .noneMatch(answer -> answer.evidence().get("reconnected").asBoolean());
     }
 
-    private static PlayerListener createListener(PlayerClient players) {
+    private PlayerListener createListener(PlayerClient players) {
         return new PlayerListener() {
             @Override
             public void onPrompt(PlayerSession session, ServerMessage.Prompt prompt) {
-                long reactionMicros = prompt.question() == 1 ? FIRST_REACTION_MICROS : 200_000;
-                players.scheduleAt(
-                        players.getTimeMicros() + reactionMicros, () -> session.submitAnswer(prompt.question(), null));
+                firstAnswersDue.thenRun(() -> players.scheduleAt(
+                        players.getTimeMicros() + 200_000, () -> session.submitAnswer(prompt.question(), null)));
             }
         };
     }

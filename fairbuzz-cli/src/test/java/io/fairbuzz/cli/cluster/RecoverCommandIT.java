@@ -149,6 +149,23 @@ class RecoverCommandIT extends ClusterFixture {
         }
     }
 
+    @Test
+    void statusAdvisesRecoverIfAWaitingDiskIsEmpty() throws Exception {
+        startCluster(3, 3_000);
+        waitUntilHealthy(3);
+        cluster.killNode("n1");
+        cluster.killNode("n2");
+        Directories.deleteAtomically(directory.resolve("n2/data"));
+        cluster.restartNode("n2");
+
+        waitForStatus(
+                "the advice",
+                status -> status.risks().stream()
+                        .anyMatch(risk -> risk.startsWith("Start node n1")
+                                && risk.contains("fairbuzz recover")
+                                && !risk.contains("confirm-disk")));
+    }
+
     private int runConfirmDisk(String nodeId, boolean acceptDataLoss) {
         return Main.createCommandLine()
                 .execute(

@@ -52,12 +52,16 @@ class RollingUpgradeIT {
     private final List<Process> processes = new ArrayList<>();
 
     @AfterEach
-    void stopProcesses() {
+    void stopProcesses() throws InterruptedException {
+        // descendants and onExit use the PID, which another process may have received since an earlier exit.
         processes.stream()
+                .filter(Process::isAlive)
                 .flatMap(process -> Stream.concat(process.descendants(), Stream.of(process.toHandle())))
                 .toList()
                 .forEach(ProcessHandle::destroyForcibly);
-        processes.forEach(process -> process.onExit().join());
+        for (Process process : processes) {
+            process.waitFor();
+        }
     }
 
     @Test

@@ -51,7 +51,9 @@ class SlowDiskIT extends ClusterFixture {
 
     @AfterEach
     void stopProcesses() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        processes.stream()
+                .filter(Process::isAlive)
+                .forEach(process -> process.destroyForcibly().onExit().join());
     }
 
     @Test

@@ -47,6 +47,7 @@ class StatusUnderFailureIT extends ClusterFixture {
                     .hasSize(1);
             assertThat(StatusText.formatStatus(status))
                     .contains("Questions cannot run")
+                    .containsPattern("Start n\\d or n\\d to restore the majority")
                     .containsPattern("cached: .* [0-9]+ s ago");
         }
     }

@@ -12,6 +12,7 @@ import io.fairbuzz.client.player.Connector;
 import io.fairbuzz.loadtest.faults.NodeProcess;
 import io.fairbuzz.loadtest.faults.PeerNetwork;
 import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.loadtest.faults.Regions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +45,7 @@ abstract class FaultFixture {
     @BeforeEach
     void startCluster() throws Exception {
         cluster = DemoCluster.start(LocalClusterOptions.of(directory, 3).withJvmOptions(getJvmOptions()));
-        network = new PeerNetwork(cluster.getNodes());
+        network = new PeerNetwork(cluster.getNodes(), Regions.NONE);
         cluster.processes().restartAll();
     }
 

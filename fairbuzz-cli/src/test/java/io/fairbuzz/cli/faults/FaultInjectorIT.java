@@ -12,6 +12,7 @@ import io.fairbuzz.loadtest.faults.Fault.Trigger;
 import io.fairbuzz.loadtest.faults.FaultEvent;
 import io.fairbuzz.loadtest.faults.FaultInjector;
 import io.fairbuzz.loadtest.faults.NodeProcess;
+import io.fairbuzz.loadtest.faults.Regions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -105,7 +106,7 @@ class FaultInjectorIT {
     }
 
     private FaultInjector createInjector(Fault fault) throws Exception {
-        return FaultInjector.create(cluster.launcher().getManifestFile(), List.of(fault), 1, _ -> {});
+        return FaultInjector.create(cluster.launcher().getManifestFile(), List.of(fault), Regions.NONE, 1, _ -> {});
     }
 
     private void startInjector(FaultInjector injector) {

@@ -37,7 +37,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashBeforeTheAppend() throws Exception {
-        isolatePrimaryAt("RoundDriver", "proposeRuling");
+        isolatePrimaryAt("room.RoundDriver", "proposeRuling");
 
         assertThat(question.histories()).noneMatch(PlayerHistory::hasRuling);
         killPrimaryAndCheckRuling();
@@ -47,8 +47,8 @@ class RulingCrashIT extends FaultFixture {
     void survivesCrashWithTheRulingOnTheLeaderOnly() throws Exception {
         // Resolved in advance, because the isolated leader steps down after 1.5 s.
         BreakpointRequest afterSync =
-                debugger.createBreakpoint("io.fairbuzz.server.replication.LogSegment", "addRecord");
-        EventSet proposal = isolatePrimaryAt("RoundDriver", "proposeRuling");
+                debugger.createBreakpoint("io.fairbuzz.server.replication.storage.LogSegment", "addRecord");
+        EventSet proposal = isolatePrimaryAt("room.RoundDriver", "proposeRuling");
         afterSync.enable();
         proposal.resume();
         debugger.awaitBreakpoint().resume();
@@ -62,7 +62,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingCommittedButUnsent() throws Exception {
-        isolatePrimaryAt("RulingPublisher", "publishRuling");
+        isolatePrimaryAt("delivery.RulingPublisher", "publishRuling");
 
         assertThat(question.histories()).noneMatch(PlayerHistory::hasRuling);
         killPrimaryAndCheckRuling();
@@ -70,7 +70,7 @@ class RulingCrashIT extends FaultFixture {
 
     @Test
     void survivesCrashWithTheRulingSentToSomePlayers() throws Exception {
-        isolatePrimaryAt("RulingPublisher", "publishRuling").resume();
+        isolatePrimaryAt("delivery.RulingPublisher", "publishRuling").resume();
         Polling.waitUntil(() -> question.histories().stream().anyMatch(PlayerHistory::hasRuling), "a ruling", TIMEOUT);
 
         assertThat(question.histories()).anyMatch(history -> !history.hasRuling());

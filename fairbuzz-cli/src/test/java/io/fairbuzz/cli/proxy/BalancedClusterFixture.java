@@ -16,6 +16,9 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,7 +68,10 @@ abstract class BalancedClusterFixture {
     @BeforeAll
     void startCluster(@TempDir Path temporaryDirectory) throws Exception {
         directory = temporaryDirectory;
-        int port = BalancerProcess.findFreePort();
+        // Another process could take the port while the nodes start.
+        Socket reservation = new Socket();
+        reservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        int port = reservation.getLocalPort();
         balancerAddress = "127.0.0.1:" + port;
         cluster = LocalCluster.start(LocalClusterOptions.of(directory, getNodeCount())
                 .withNodeSettings(slot -> Map.of(
@@ -75,6 +81,7 @@ abstract class BalancedClusterFixture {
                         UNLIMITED_SHUTDOWN_MS)));
         int basePort =
                 URI.create(cluster.getManifest().nodes().getFirst().httpUrl()).getPort();
+        reservation.close();
         proxy = startProxy(
                 directory,
                 port,

@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What auditors and operators read from a cluster that has played a question. */
+@Tag("slow")
 class AuditIT extends QuizFixture {
     private static final QuestionBody BODY = QUESTION.withCorrectChoices(List.of("b"));
 

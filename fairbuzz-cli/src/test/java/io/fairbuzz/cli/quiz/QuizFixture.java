@@ -17,6 +17,8 @@ import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.RulingVerifier;
 import io.fairbuzz.protocol.host.TokenRequest;
+import io.fairbuzz.server.auth.KeyFile;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
@@ -55,11 +57,20 @@ abstract class QuizFixture {
                 .withBasePort(Integer.getInteger("fairbuzz.basePort", LocalClusterOptions.ANY_FREE_PORTS))
                 .withNodeSettings(_ -> getNodeSettings()));
         manifest = cluster.getManifest();
-        host = new HostClient(HostClientOptions.of(
+        host = createClient(manifest.apiKey());
+    }
+
+    HostClient createReadOnlyClient() throws IOException {
+        KeyFile keys = KeyFile.read(cluster.getManifestFile().resolveSibling("keys/client-keys.json"));
+        return createClient(keys.readOnlyApiKeys().getFirst());
+    }
+
+    private HostClient createClient(String apiKey) {
+        return new HostClient(HostClientOptions.of(
                 manifest.nodes().stream()
                         .map(node -> URI.create(node.httpUrl()))
                         .toList(),
-                manifest.apiKey()));
+                apiKey));
     }
 
     @BeforeEach

@@ -59,7 +59,7 @@ public final class ScriptedConnection implements WebSocket.Listener {
         lastWrite = lastWrite.thenCompose(socket -> socket.sendClose(code, reason));
     }
 
-    void sendAnswer(int question, Number reactionUs, String choice) throws InterruptedException {
+    public void sendAnswer(int question, Number reactionUs, String choice) throws InterruptedException {
         sendFrame(Map.of(
                 "type",
                 "answer",

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.client.host.HostClient;
-import io.fairbuzz.client.host.HostClientOptions;
 import io.fairbuzz.client.host.HostResponse;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
 import io.fairbuzz.protocol.host.BulkOpenRequest;
@@ -16,8 +15,6 @@ import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.protocol.host.QuestionBody;
-import io.fairbuzz.server.auth.KeyFile;
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -45,12 +42,7 @@ class WithheldRulingIT extends QuizFixture {
 
     @BeforeEach
     void createReader() throws Exception {
-        KeyFile keys = KeyFile.read(cluster.getManifestFile().resolveSibling("keys/client-keys.json"));
-        reader = new HostClient(HostClientOptions.of(
-                manifest.nodes().stream()
-                        .map(node -> URI.create(node.httpUrl()))
-                        .toList(),
-                keys.readOnlyApiKeys().getFirst()));
+        reader = createReadOnlyClient();
         secret = UUID.randomUUID().toString();
         body = QUESTION.withCorrectChoices(List.of(secret)).withAnswerWindowMs((int) WINDOW.toMillis());
     }

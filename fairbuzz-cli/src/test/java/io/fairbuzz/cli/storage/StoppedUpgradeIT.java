@@ -2,13 +2,17 @@ package io.fairbuzz.cli.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.fairbuzz.cli.Main;
 import io.fairbuzz.cli.backup.BackupFile;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.cli.launcher.NodeSlot;
 import io.fairbuzz.cli.quiz.ScriptedConnection;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.loadtest.faults.Polling;
+import io.fairbuzz.loadtest.faults.TcpProxy;
+import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.PlayerPage;
@@ -16,6 +20,7 @@ import io.fairbuzz.protocol.host.QuestionBody;
 import io.fairbuzz.protocol.host.RoomRequest;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.TokenResponse;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +31,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -99,10 +105,7 @@ class StoppedUpgradeIT {
                 player.closeCode.join();
                 // Release 0.2.0 would await a seat whose release is not committed for 5 minutes.
                 Polling.waitUntil(
-                        () -> HostJson.MAPPER
-                                        .readTree(client.sendWithRetry("GET", "/v1/rooms/" + roomId, null)
-                                                .join()
-                                                .body())
+                        () -> readJson(client, "/v1/rooms/" + roomId)
                                         .get("player_count")
                                         .asInt()
                                 == 0,
@@ -143,6 +146,99 @@ class StoppedUpgradeIT {
                 assertThat(listPlayerIds(client, 2, roomIds.get(index))).isEqualTo(expectedIds);
                 return index;
             });
+        }
+    }
+
+    /** The nodes are 16 ms apart, so that removals commit while a page of the roster is in flight. */
+    @Test
+    void rosterMigrationUndoesNoRemovalThatOverlapsIt() throws Exception {
+        List<String> roomIds;
+        ClusterManifest manifest;
+        try (var cluster = secondRelease.startCluster(clusterDirectory, 3);
+                var client = StoredFixture.connectClient(cluster.getManifest())) {
+            manifest = cluster.getManifest();
+            roomIds = runConcurrently(60, _ -> client.createRoom(NAMED_ROOM).join());
+        }
+        int basePort = URI.create(manifest.nodes().getFirst().httpUrl()).getPort();
+        List<TcpProxy> proxies = new ArrayList<>();
+        for (int index = 0; index < 3; index++) {
+            proxies.add(new TcpProxy(new NodeSlot(index, basePort).getPeerPort(), _ -> Duration.ofMillis(8)));
+        }
+        var start = new FutureTask<>(() -> LocalCluster.start(LocalClusterOptions.of(clusterDirectory, 3)
+                .withBasePort(basePort)
+                .withNodeSettings(slot ->
+                        Map.of("peer.advertise", proxies.get(slot.index()).getAddress()))));
+        Thread.ofVirtual().start(start);
+        try (var client = StoredFixture.connectClient(manifest)) {
+            // The migration starts within 2 s of a shard's first leader, so the removals cannot wait for ready nodes.
+            var end = new FutureTask<>(() -> {
+                start.get();
+                Thread.sleep(6000);
+                return null;
+            });
+            Thread.ofVirtual().start(end);
+            runConcurrently(roomIds.size(), roomIds.size(), index -> {
+                String roomId = roomIds.get(index);
+                Polling.waitUntil(() -> isServed(client, roomId), "the first read of the room", Duration.ofSeconds(90));
+                for (int count = 0; !end.isDone(); count++) {
+                    joinPlayer(client, roomId, "removed" + count);
+                    // Otherwise all rooms' removals share a few log entries.
+                    Thread.sleep((index + 7L * count) % 40);
+                    client.removePlayer(roomId, "removed" + count).join();
+                }
+                return index;
+            });
+
+            assertThat(roomIds)
+                    .allSatisfy(roomId -> IntStream.range(0, 3)
+                            .forEach(nodeIndex -> assertThat(listPlayerIds(client, nodeIndex, roomId))
+                                    .isEmpty()));
+        } finally {
+            start.get().close();
+            for (TcpProxy proxy : proxies) {
+                proxy.close();
+            }
+        }
+    }
+
+    /** Release 0.2.0 would delete such a room at once, without the event on which a backend pays. */
+    @Test
+    void retentionClosesEachRoomThatRelease2RestoredWithOneEvent() throws Exception {
+        Path backup = directory.resolve("cluster.backup");
+        List<String> roomIds;
+        try (var cluster = secondRelease.startCluster(directory.resolve("original"), 3);
+                var client = StoredFixture.connectClient(cluster.getManifest())) {
+            roomIds = runConcurrently(12, _ -> {
+                String roomId = client.createRoom(NAMED_ROOM.withRetentionS(60)).join();
+                publishRuling(client, roomId, 1, QuestionBody.of("?"));
+                return roomId;
+            });
+            secondRelease.runCommand(true, "backup", "--cluster=" + cluster.manifestFile(), "--output=" + backup);
+        }
+        try (var cluster = secondRelease.startCluster(clusterDirectory, 3, "--for-backup=" + backup)) {
+            secondRelease.runCommand(true, "restore", "--cluster=" + cluster.manifestFile(), "--backup=" + backup);
+        }
+
+        try (var cluster = LocalCluster.start(LocalClusterOptions.of(clusterDirectory, 3));
+                var client = StoredFixture.connectClient(cluster)) {
+            for (String roomId : roomIds) {
+                Polling.waitUntil(
+                        () -> readJson(client, "/v1/rooms/" + roomId)
+                                .path("closed")
+                                .asBoolean(),
+                        "the close by retention",
+                        Duration.ofSeconds(90));
+                client.closeRoom(roomId).join();
+                assertThat(readJson(client, "/v1/rooms/" + roomId + "/questions/1/outcome")
+                                .path("judgements_may_be_missing")
+                                .asBoolean())
+                        .isTrue();
+            }
+            assertThat(readEvents(client))
+                    .filteredOn(event -> event.type().equals("room_closed"))
+                    .allMatch(FeedEvent::judgementsMayBeMissing)
+                    .extracting(FeedEvent::roomId)
+                    .containsExactlyInAnyOrderElementsOf(roomIds);
         }
     }
 
@@ -269,6 +365,17 @@ class StoppedUpgradeIT {
                 "session");
     }
 
+    private static JsonNode readJson(HostClient client, String target) {
+        return client.sendWithRetry("GET", target, null).join().decodeBody(JsonNode.class);
+    }
+
+    private static boolean isServed(HostClient client, String roomId) {
+        return client.sendWithRetry("GET", "/v1/rooms/" + roomId, null)
+                .orTimeout(200, TimeUnit.MILLISECONDS)
+                .handle((response, _) -> response != null && response.status() == 200)
+                .join();
+    }
+
     private static String playRoom(HostClient client, QuestionBody body) {
         String roomId = client.createRoom(NAMED_ROOM).join();
         publishRuling(client, roomId, 1, body);
@@ -318,8 +425,12 @@ class StoppedUpgradeIT {
     }
 
     private static <T> List<T> runConcurrently(int count, IndexedTask<T> task) throws Exception {
+        return runConcurrently(count, 30, task);
+    }
+
+    private static <T> List<T> runConcurrently(int count, int threadCount, IndexedTask<T> task) throws Exception {
         List<T> results = new ArrayList<>();
-        try (var executor = Executors.newFixedThreadPool(30)) {
+        try (var executor = Executors.newFixedThreadPool(threadCount)) {
             for (Future<T> result : executor.invokeAll(IntStream.range(0, count)
                     .<Callable<T>>mapToObj(index -> () -> task.runTask(index))
                     .toList())) {

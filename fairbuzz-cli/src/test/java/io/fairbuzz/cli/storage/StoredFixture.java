@@ -3,7 +3,7 @@ package io.fairbuzz.cli.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.client.host.HostClient;
@@ -18,6 +18,8 @@ import java.util.Map;
 
 /** What a one-node cluster left after SIGKILL, with the responses that it gave before. */
 record StoredFixture(String name) {
+    private static final String MISSING_JUDGEMENTS_FIELD = ",\"judgements_may_be_missing\":true";
+
     Path getFile(String fileName) {
         return Path.of("src/test/resources", name, fileName);
     }
@@ -26,43 +28,59 @@ record StoredFixture(String name) {
     Path extractCluster(Path clusterDirectory) throws IOException, InterruptedException {
         LocalCluster.initializeDirectory(clusterDirectory, 1, Map.of());
         Path nodeDirectory = Files.createDirectories(clusterDirectory.resolve("n1"));
-        Process tar = new ProcessBuilder(
-                        "tar", "-xzf", getFile("data.tar.gz").toString(), "-C", nodeDirectory.toString())
-                .start();
-        assertThat(tar.waitFor()).isZero();
+        extractFile("data.tar.gz", nodeDirectory);
         return nodeDirectory.resolve("data");
     }
 
+    void extractFile(String fileName, Path outputDirectory) throws IOException, InterruptedException {
+        Process tar = new ProcessBuilder("tar", "-xzf", getFile(fileName).toString(), "-C", outputDirectory.toString())
+                .start();
+        assertThat(tar.waitFor()).isZero();
+    }
+
+    /** Returns the rooms that have an open question. */
     List<String> listRoomIds() throws IOException {
-        return readResponses()
-                .propertyStream()
-                .map(response -> response.getKey().split("/", -1))
-                .filter(segments -> segments[2].equals("rooms"))
-                .map(segments -> segments[3])
+        return listRoutes("/answers/tied").stream()
+                .map(route -> route.split("/", -1)[3])
                 .distinct()
                 .toList();
     }
 
+    List<String> listRoutes(String suffix) throws IOException {
+        return readResponses().keySet().stream()
+                .filter(route -> route.endsWith(suffix))
+                .toList();
+    }
+
     void assertSameResponses(HostClient client) throws IOException {
-        assertResponses(client, "");
+        readResponses()
+                .forEach((route, expected) ->
+                        assertThat(readBody(client, route)).as(route).isEqualTo(expected));
     }
 
-    /** The fixture's rooms are open, so each restored outcome has one more field. */
+    /** A restored cluster has no join code, scheduled question or continuous backup, and cannot know an open room's later judgements. */
     void assertRestoredResponses(HostClient client) throws IOException {
-        assertResponses(client, ",\"judgements_may_be_missing\":true");
+        // These rooms were open in the backup, even if a test has closed one since the restore.
+        List<String> openRoomIds = listRoomIds();
+        readResponses().forEach((route, expected) -> {
+            String body = readBody(client, route);
+            if (route.endsWith("/join-code") || expected.contains("\"state\":\"scheduled\"")) {
+                assertThat(body).as(route).containsPattern("\"code\":\"(join_code_not_found|not_in_backup)\"");
+                return;
+            }
+            boolean isOutcomeOfOpenRoom = expected.contains("\"judgements\":")
+                    && (openRoomIds.stream().anyMatch(route::contains)
+                            || !readBody(client, route.replaceFirst("/questions/.*", ""))
+                                    .contains("\"closed\":true"));
+            assertThat(body.contains(MISSING_JUDGEMENTS_FIELD)).as(route).isEqualTo(isOutcomeOfOpenRoom);
+            assertThat(body.replace(MISSING_JUDGEMENTS_FIELD, ""))
+                    .as(route)
+                    .isEqualTo(expected.replaceFirst(",\"archived_position\":[0-9]+", ""));
+        });
     }
 
-    private void assertResponses(HostClient client, String outcomeSuffix) throws IOException {
-        assertThat(readResponses()).hasSizeGreaterThan(20);
-        for (Map.Entry<String, JsonNode> expected : readResponses().properties()) {
-            byte[] body =
-                    client.sendWithRetry("GET", expected.getKey(), null).join().body();
-            String text = expected.getValue().asText();
-            assertThat(new String(body, UTF_8))
-                    .as(expected.getKey())
-                    .isEqualTo(
-                            text.contains("\"judgements\":") ? text.replaceFirst("}+$", outcomeSuffix + "$0") : text);
-        }
+    static String readBody(HostClient client, String route) {
+        return new String(client.sendWithRetry("GET", route, null).join().body(), UTF_8);
     }
 
     static HostClient connectClient(LocalCluster cluster) throws IOException {
@@ -77,7 +95,11 @@ record StoredFixture(String name) {
                 manifest.apiKey()));
     }
 
-    private JsonNode readResponses() throws IOException {
-        return new ObjectMapper().readTree(getFile("responses.json").toFile());
+    /** Returns the bodies by route, in the file's order. */
+    private Map<String, String> readResponses() throws IOException {
+        Map<String, String> responses =
+                new ObjectMapper().readValue(getFile("responses.json").toFile(), new TypeReference<>() {});
+        assertThat(responses).hasSizeGreaterThan(20);
+        return responses;
     }
 }

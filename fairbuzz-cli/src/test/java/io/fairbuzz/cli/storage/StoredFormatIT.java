@@ -8,7 +8,9 @@ import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
 import io.fairbuzz.cli.quiz.ScriptedConnection;
 import io.fairbuzz.client.host.HostClient;
+import io.fairbuzz.protocol.host.JoinRequest;
 import io.fairbuzz.protocol.host.Ruling;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +29,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 @Tag("slow")
 class StoredFormatIT {
+    private static final StoredFixture FORMAT_FIVE = new StoredFixture("release-0.5.0");
+
     @TempDir
     Path directory;
 
@@ -37,7 +41,8 @@ class StoredFormatIT {
                 new StoredFixture("release-0.3.0"),
                 new StoredFixture("release-0.4.0"),
                 new StoredFixture("stored-format-4"),
-                new StoredFixture("stored-format-4-readings"));
+                new StoredFixture("stored-format-4-readings"),
+                FORMAT_FIVE);
     }
 
     @Test
@@ -91,6 +96,55 @@ class StoredFormatIT {
         }
     }
 
+    @Test
+    void formatFiveKeepsItsGuestsAndReleasesItsWithheldRulings() throws Exception {
+        FORMAT_FIVE.extractCluster(directory);
+        try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
+                var client = StoredFixture.connectClient(cluster)) {
+            assertThat(FORMAT_FIVE.listRoutes("/join-code")).hasSize(2).allSatisfy(route -> {
+                String roomId = route.split("/", -1)[3];
+                String code = client.joinCodes()
+                        .findJoinCode(roomId)
+                        .join()
+                        .orElseThrow()
+                        .code();
+                assertThat(client.joinCodes()
+                                .redeemJoinCode(new JoinRequest(code, "bo" + ".".repeat(14), null))
+                                .join()
+                                .playerId())
+                        .isEqualTo("bo");
+            });
+            releaseRulingsAndCheckStandings(client);
+        }
+    }
+
+    @Test
+    void archiveServesTheSameBytesAndReleasesItsWithheldRulings() throws Exception {
+        FORMAT_FIVE.extractFile("archive.tar.gz", directory);
+        Path backup = directory.resolve("point.backup");
+        assertThat(Main.createCommandLine()
+                        .execute("backup", "--from=" + directory.resolve("archive"), "--output=" + backup))
+                .isZero();
+
+        try (var cluster = startClusterFor(backup);
+                var client = StoredFixture.connectClient(cluster)) {
+            restoreBackup(cluster, backup);
+            FORMAT_FIVE.assertRestoredResponses(client);
+            releaseRulingsAndCheckStandings(client);
+        }
+    }
+
+    /** Question 5 of each quiz is its last one with a ruling, and only its release adds it to the standings. */
+    private static void releaseRulingsAndCheckStandings(HostClient client) throws IOException {
+        assertThat(FORMAT_FIVE.listRoutes("/standings")).hasSize(6).allSatisfy(route -> {
+            client.sendWithRetry("POST", route.replace("/standings", "/questions/5/release"), null)
+                    .join()
+                    .requireSuccess();
+            assertThat(StoredFixture.readBody(client, route))
+                    .contains("\"question\":5", "{\"rank\":1,\"player_id\":\"bo\",\"points\":318");
+        });
+    }
+
     /** The player who had not responded returns and passes. */
     private static Ruling finishQuestion(HostClient client, String roomId, int question) throws Exception {
         HttpClient httpClient = HttpClient.newHttpClient();
@@ -111,14 +165,22 @@ class StoredFormatIT {
     @MethodSource("listReleases")
     void backupServesTheSameBytes(StoredFixture fixture) throws Exception {
         Path backup = fixture.getFile("backup.zip");
-        LocalCluster.initializeDirectory(directory, 1, BackupFile.readClusterSettings(backup));
-
-        try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
+        try (var cluster = startClusterFor(backup);
                 var client = StoredFixture.connectClient(cluster)) {
-            assertThat(Main.createCommandLine()
-                            .execute("restore", "--cluster=" + cluster.getManifestFile(), "--backup=" + backup))
-                    .isZero();
+            restoreBackup(cluster, backup);
             fixture.assertRestoredResponses(client);
         }
+    }
+
+    private LocalCluster startClusterFor(Path backup) throws Exception {
+        Path clusterDirectory = directory.resolve("restored");
+        LocalCluster.initializeDirectory(clusterDirectory, 1, BackupFile.readClusterSettings(backup));
+        return LocalCluster.start(LocalClusterOptions.of(clusterDirectory, 1));
+    }
+
+    private static void restoreBackup(LocalCluster cluster, Path backup) {
+        assertThat(Main.createCommandLine()
+                        .execute("restore", "--cluster=" + cluster.getManifestFile(), "--backup=" + backup))
+                .isZero();
     }
 }

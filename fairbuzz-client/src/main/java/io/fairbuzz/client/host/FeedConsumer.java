@@ -79,6 +79,11 @@ public final class FeedConsumer implements AutoCloseable {
     }
 
     @FunctionalInterface
+    private interface EventSource {
+        Future<FeedEventPage> readEvents(String partition, @Nullable String cursor, int waitMs, int limit);
+    }
+
+    @FunctionalInterface
     private interface Delivery {
         void deliverPage(@Nullable String previousCursor) throws Exception;
     }
@@ -114,7 +119,14 @@ public final class FeedConsumer implements AutoCloseable {
     /** Starts consuming all events: rulings, judgements and the end of rooms. */
     public static FeedConsumer startEvents(
             HostClient client, CursorLoader cursorLoader, TransactionHandler<FeedEventPage> handler) {
-        return new FeedConsumer(client, cursorLoader, handler, createEventReader(client, handler));
+        return new FeedConsumer(client, cursorLoader, handler, createEventReader(client::readFeedEvents, handler));
+    }
+
+    /** Like {@link #startEvents}, but delivers an event only once a continuous backup holds it, so that no restore loses it. */
+    public static FeedConsumer startArchivedEvents(
+            HostClient client, CursorLoader cursorLoader, TransactionHandler<FeedEventPage> handler) {
+        return new FeedConsumer(
+                client, cursorLoader, handler, createEventReader(client::readArchivedFeedEvents, handler));
     }
 
     /** Starts consuming only the rulings, with the same cursors as for all events. */
@@ -134,10 +146,10 @@ public final class FeedConsumer implements AutoCloseable {
         }
     }
 
-    private static PageReader createEventReader(HostClient client, TransactionHandler<FeedEventPage> handler) {
+    private static PageReader createEventReader(EventSource source, TransactionHandler<FeedEventPage> handler) {
         return (partition, cursor) -> {
-            FeedEventPage page = awaitPage(
-                    client.readFeedEvents(partition, cursor, LONG_POLL_MS, HostLimits.DEFAULT_FEED_PAGE_SIZE));
+            FeedEventPage page =
+                    awaitPage(source.readEvents(partition, cursor, LONG_POLL_MS, HostLimits.DEFAULT_FEED_PAGE_SIZE));
             return new Page(
                     page.cursor(), page.events().isEmpty(), previous -> handler.commitPage(partition, previous, page));
         };

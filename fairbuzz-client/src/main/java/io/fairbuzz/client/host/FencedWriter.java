@@ -4,7 +4,7 @@ import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.FencingGroups;
 import io.fairbuzz.protocol.host.FencingTokenResponse;
 import io.fairbuzz.protocol.host.HostJson;
-import io.fairbuzz.protocol.host.MediaRequest;
+import io.fairbuzz.protocol.host.HostLimits;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 record FencedWriter(RetryingTransport transport, Duration retryTimeout) {
     private static final String TOKEN_PARAMETER = "fencing_token";
 
+    /** A POST to {@code path}. {@code createBody} takes the room IDs of one request. */
+    record Announcement(String path, Function<List<String>, Object> createBody) {}
+
     CompletableFuture<HostResponse> sendWrite(String scopePath, HostCall write) {
         return sendWrite(
                 new HostCall(HttpMethod.GET, scopePath + "/fencing-token", new byte[0], 0, false),
@@ -29,8 +33,25 @@ record FencedWriter(RetryingTransport transport, Duration retryTimeout) {
     }
 
     /** Sends one request for each group of {@code roomIds} that shares a token. */
-    CompletableFuture<List<BulkMediaResponse.Failure>> announceMedia(List<String> roomIds, List<String> urls) {
-        return announceMedia(roomIds, urls, UUID.randomUUID().toString(), System.nanoTime());
+    CompletableFuture<List<BulkMediaResponse.Failure>> announceToRooms(
+            List<String> roomIds, Announcement announcement) {
+        CompletableFuture<List<BulkMediaResponse.Failure>> result =
+                CompletableFuture.completedFuture(new ArrayList<>());
+        String key = UUID.randomUUID().toString();
+        for (int start = 0; start < roomIds.size(); start += HostLimits.MAX_BULK_ROOM_COUNT) {
+            List<String> batch =
+                    roomIds.subList(start, Math.min(roomIds.size(), start + HostLimits.MAX_BULK_ROOM_COUNT));
+            result = result.thenCombine(
+                    announceToBatch(List.copyOf(batch), announcement, key, System.nanoTime()),
+                    FencedWriter::appendFailures);
+        }
+        return result;
+    }
+
+    private static List<BulkMediaResponse.Failure> appendFailures(
+            List<BulkMediaResponse.Failure> failures, List<BulkMediaResponse.Failure> added) {
+        failures.addAll(added);
+        return failures;
     }
 
     private CompletableFuture<HostResponse> sendWrite(HostCall tokenRead, HostCall write, long startNanos) {
@@ -43,8 +64,8 @@ record FencedWriter(RetryingTransport transport, Duration retryTimeout) {
                         : CompletableFuture.completedFuture(response));
     }
 
-    private CompletableFuture<List<BulkMediaResponse.Failure>> announceMedia(
-            List<String> roomIds, List<String> urls, String key, long startNanos) {
+    private CompletableFuture<List<BulkMediaResponse.Failure>> announceToBatch(
+            List<String> roomIds, Announcement announcement, String key, long startNanos) {
         return transport
                 .sendWithRetry(createPost("/v1/fencing-tokens", Map.of("room_ids", roomIds)))
                 .thenCompose(response -> {
@@ -55,26 +76,25 @@ record FencedWriter(RetryingTransport transport, Duration retryTimeout) {
                     CompletableFuture<List<BulkMediaResponse.Failure>> result =
                             CompletableFuture.completedFuture(new ArrayList<>());
                     for (FencingGroups.Group group : groups) {
-                        result =
-                                result.thenCombine(announceToGroup(group, urls, key, startNanos), (failures, added) -> {
-                                    failures.addAll(added);
-                                    return failures;
-                                });
+                        result = result.thenCombine(
+                                announceToGroup(group, announcement, key, startNanos), FencedWriter::appendFailures);
                     }
                     return result;
                 });
     }
 
     private CompletableFuture<List<BulkMediaResponse.Failure>> announceToGroup(
-            FencingGroups.Group group, List<String> urls, String key, long startNanos) {
+            FencingGroups.Group group, Announcement announcement, String key, long startNanos) {
         if (Boolean.TRUE.equals(group.unavailable())) {
-            return announceMedia(group.roomIds(), urls, key, startNanos);
+            return announceToBatch(group.roomIds(), announcement, key, startNanos);
         }
         return transport
-                .sendWithRetry(createPost("/v1/media?idempotency_key=" + key, new MediaRequest(group.roomIds(), urls))
+                .sendWithRetry(createPost(
+                                announcement.path() + "?idempotency_key=" + key,
+                                announcement.createBody().apply(group.roomIds()))
                         .withParameter(TOKEN_PARAMETER, group.fencingToken()))
                 .thenCompose(response -> needsNewToken(response, startNanos)
-                        ? announceMedia(group.roomIds(), urls, key, startNanos)
+                        ? announceToBatch(group.roomIds(), announcement, key, startNanos)
                         : CompletableFuture.completedFuture(
                                 response.decodeBody(BulkMediaResponse.class).failures()));
     }

@@ -1,15 +1,21 @@
 package io.fairbuzz.client.host;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.fairbuzz.client.host.HostRequests.EMPTY_BODY;
+import static io.fairbuzz.client.host.HostRequests.LONG_POLL_MS;
+import static io.fairbuzz.client.host.HostRequests.createWrite;
+import static io.fairbuzz.client.host.HostRequests.encodeSegment;
+import static io.fairbuzz.client.host.HostRequests.formatPageQuery;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.PackageVersion;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fairbuzz.protocol.host.AnswerPage;
 import io.fairbuzz.protocol.host.AnswerReport;
 import io.fairbuzz.protocol.host.AwaitedPlayerList;
 import io.fairbuzz.protocol.host.BulkMediaResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.BulkOpenRoom;
+import io.fairbuzz.protocol.host.BulkReleaseRequest;
 import io.fairbuzz.protocol.host.CreatedRoom;
 import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
@@ -17,7 +23,10 @@ import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.Judgement;
+import io.fairbuzz.protocol.host.KeyList;
+import io.fairbuzz.protocol.host.KeyRevocation;
 import io.fairbuzz.protocol.host.MediaRequest;
+import io.fairbuzz.protocol.host.MessageRequest;
 import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.PlayerGrant;
@@ -28,18 +37,18 @@ import io.fairbuzz.protocol.host.QuestionPage;
 import io.fairbuzz.protocol.host.QuestionState;
 import io.fairbuzz.protocol.host.RankingEntry;
 import io.fairbuzz.protocol.host.ReasonRequest;
+import io.fairbuzz.protocol.host.RegradeRequest;
 import io.fairbuzz.protocol.host.RoomMedia;
+import io.fairbuzz.protocol.host.RoomMessage;
 import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomRequest;
 import io.fairbuzz.protocol.host.RoomSettings;
 import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.Ruling;
 import io.fairbuzz.protocol.host.TokenRequest;
-import io.fairbuzz.protocol.host.TokenResponse;
 import io.fairbuzz.protocol.signing.SignedCertificate;
 import io.fairbuzz.protocol.signing.SigningKeySet;
 import io.netty.handler.codec.http.HttpMethod;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,22 +62,40 @@ import org.jspecify.annotations.Nullable;
  * thread, so their callbacks must not block.
  */
 public final class HostClient implements AutoCloseable {
-    private static final int LONG_POLL_MS = 10_000;
-    private static final byte[] EMPTY_BODY = new byte[0];
+    private static final long HEDGE_DELAY_MS = 1_000;
 
     private final RetryingTransport transport;
     private final BulkOpener bulkOpener;
     private final FencedWriter fencedWriter;
+    private final HostRequests requests;
+    private final ShowClient shows;
 
     public HostClient(HostClientOptions options) {
+        this(options, HEDGE_DELAY_MS);
+    }
+
+    /** {@code hedgeDelayMs} is how long the first attempt of an opening is pending before a second one starts. */
+    HostClient(HostClientOptions options, long hedgeDelayMs) {
         // Jackson 2.14 ignores the naming strategy of a record, and silently leaves its fields null.
         if (PackageVersion.VERSION.getMinorVersion() < 15) {
             throw new IllegalStateException(
                     "HostClient needs jackson-databind 2.15 or later, but found " + PackageVersion.VERSION);
         }
-        transport = new RetryingTransport(options);
+        transport = new RetryingTransport(options, hedgeDelayMs);
         bulkOpener = new BulkOpener(transport, options.retryTimeout());
         fencedWriter = new FencedWriter(transport, options.retryTimeout());
+        requests = new HostRequests(transport);
+        shows = new ShowClient(requests);
+    }
+
+    /** Returns the calls for shows, which share this client's connections. */
+    public ShowClient shows() {
+        return shows;
+    }
+
+    /** Returns the calls for join codes, which share this client's connections. */
+    public JoinCodeClient joinCodes() {
+        return new JoinCodeClient(requests, fencedWriter);
     }
 
     /** Returns the new room's ID. A retry after a lost response leaves an unused room behind. */
@@ -78,17 +105,28 @@ public final class HostClient implements AutoCloseable {
 
     /** Returns the room's ID. Requests and retries with one {@code idempotencyKey} create one room. */
     public CompletableFuture<String> createRoom(RoomRequest request) {
-        return sendWrite(HttpMethod.POST, "/v1/rooms", request)
+        return requests.sendWrite(HttpMethod.POST, "/v1/rooms", request)
                 .thenApply(response -> response.decodeBody(CreatedRoom.class).roomId());
     }
 
     public CompletableFuture<RoomState> getRoom(String roomId) {
-        return readDocument(getRoomPath(roomId), RoomState.class);
+        return requests.readDocument(getRoomPath(roomId), RoomState.class);
     }
 
     /** In every list, {@code after} is null or the previous page's {@code next}, and only a null {@code next} ends it. */
     public CompletableFuture<RoomPage> listRooms(@Nullable String after, int limit) {
-        return readPage("/v1/rooms", after, limit, RoomPage.class);
+        return requests.readPage("/v1/rooms", after, limit, RoomPage.class);
+    }
+
+    /** Needs the scope {@code operate}. */
+    public CompletableFuture<KeyList> listKeys() {
+        return requests.sendRead("/v1/keys", 0).thenApply(response -> response.decodeBody(KeyList.class));
+    }
+
+    /** Revokes an API key on every node, permanently. Needs the scope {@code operate}. */
+    public CompletableFuture<KeyRevocation> revokeKey(String keyId) {
+        return requests.sendWrite(HttpMethod.PUT, "/v1/keys/" + HostRequests.encodeSegment(keyId) + "/revocation", null)
+                .thenApply(response -> response.decodeBody(KeyRevocation.class));
     }
 
     /** Ends play and judging in the room permanently, so its outcomes are final. */
@@ -107,23 +145,12 @@ public final class HostClient implements AutoCloseable {
 
     /** Like {@link #createTokens(String, List)}, with a lifetime and a role. */
     public CompletableFuture<List<PlayerGrant>> createTokens(String roomId, TokenRequest request) {
-        List<String> playerIds = List.copyOf(request.playerIds());
-        CompletableFuture<List<PlayerGrant>> result = CompletableFuture.completedFuture(new ArrayList<>());
-        for (int start = 0; start < playerIds.size(); start += HostLimits.MAX_TOKEN_COUNT) {
-            int end = Math.min(playerIds.size(), start + HostLimits.MAX_TOKEN_COUNT);
-            TokenRequest batch = new TokenRequest(playerIds.subList(start, end), request.lifetimeS(), request.role());
-            result = result.thenCompose(grants -> sendFenced(
-                            getRoomPath(roomId), "POST", getRoomPath(roomId) + "/tokens", batch)
-                    .thenApply(response -> {
-                        grants.addAll(response.decodeBody(TokenResponse.class).tokens());
-                        return grants;
-                    }));
-        }
-        return result;
+        return HostRequests.createTokens(
+                request, batch -> sendFenced(getRoomPath(roomId), "POST", getRoomPath(roomId) + "/tokens", batch));
     }
 
     public CompletableFuture<PlayerPage> listPlayers(String roomId, @Nullable String after, int limit) {
-        return readPage(getRoomPath(roomId) + "/players", after, limit, PlayerPage.class);
+        return requests.readPage(getRoomPath(roomId) + "/players", after, limit, PlayerPage.class);
     }
 
     /** Ends the player's connections and frees the seat. A valid token can join again. */
@@ -157,27 +184,43 @@ public final class HostClient implements AutoCloseable {
     /** Like {@link #announceMedia}, for any number of rooms. Returns those that are unknown, closed, deleted or restored. */
     public CompletableFuture<List<BulkMediaResponse.Failure>> announceMediaToRooms(
             List<String> roomIds, List<String> urls) {
-        CompletableFuture<List<BulkMediaResponse.Failure>> result =
-                CompletableFuture.completedFuture(new ArrayList<>());
-        for (int start = 0; start < roomIds.size(); start += HostLimits.MAX_BULK_ROOM_COUNT) {
-            List<String> batch =
-                    roomIds.subList(start, Math.min(roomIds.size(), start + HostLimits.MAX_BULK_ROOM_COUNT));
-            result = result.thenCombine(
-                    fencedWriter.announceMedia(List.copyOf(batch), List.copyOf(urls)), (failures, added) -> {
-                        failures.addAll(added);
-                        return failures;
-                    });
-        }
-        return result;
+        List<String> copiedUrls = List.copyOf(urls);
+        return fencedWriter.announceToRooms(
+                roomIds, new FencedWriter.Announcement("/v1/media", batch -> new MediaRequest(batch, copiedUrls)));
+    }
+
+    /** Replaces the message that the room's clients have, and get after each join. {@code message} is any JSON value; a null node clears it. */
+    public CompletableFuture<Void> sendMessage(String roomId, JsonNode message) {
+        return sendCommand(roomId, HttpMethod.PUT, getRoomPath(roomId) + "/message", new MessageRequest(null, message));
+    }
+
+    /** Like {@link #sendMessage}, for any number of rooms. Returns those that are unknown, closed, deleted or restored. */
+    public CompletableFuture<List<BulkMediaResponse.Failure>> sendMessageToRooms(
+            List<String> roomIds, JsonNode message) {
+        JsonNode copiedMessage = message.deepCopy();
+        return fencedWriter.announceToRooms(
+                roomIds,
+                new FencedWriter.Announcement("/v1/messages", batch -> new MessageRequest(batch, copiedMessage)));
+    }
+
+    public CompletableFuture<RoomMessage> getMessage(String roomId) {
+        return requests.readDocument(getRoomPath(roomId) + "/message", RoomMessage.class);
     }
 
     public CompletableFuture<RoomMedia> getMedia(String roomId) {
-        return readDocument(getRoomPath(roomId) + "/media", RoomMedia.class);
+        return requests.readDocument(getRoomPath(roomId) + "/media", RoomMedia.class);
     }
 
     /** Completes once the question is durable: with true for 201, with false if an earlier attempt opened it. */
     public CompletableFuture<Boolean> openQuestion(String roomId, int question, QuestionBody body) {
         return openQuestion(roomId, question, HostJson.MAPPER.<JsonNode>valueToTree(body));
+    }
+
+    /** With {@link Publication#ON_RELEASE}, players and read-only keys get the ruling only after {@link #releaseRuling}. */
+    public CompletableFuture<Boolean> openQuestion(
+            String roomId, int question, QuestionBody body, Publication publish) {
+        return openQuestion(
+                roomId, question, HostJson.MAPPER.<ObjectNode>valueToTree(body).putPOJO("publish", publish));
     }
 
     /** Like {@link #openQuestion(String, int, QuestionBody)}, for a body that is already JSON. */
@@ -232,11 +275,11 @@ public final class HostClient implements AutoCloseable {
     }
 
     public CompletableFuture<QuestionState> getQuestion(String roomId, int question) {
-        return readDocument(getQuestionPath(roomId, question), QuestionState.class);
+        return requests.readDocument(getQuestionPath(roomId, question), QuestionState.class);
     }
 
     public CompletableFuture<QuestionPage> listQuestions(String roomId, @Nullable String after, int limit) {
-        return readPage(getRoomPath(roomId) + "/questions", after, limit, QuestionPage.class);
+        return requests.readPage(getRoomPath(roomId) + "/questions", after, limit, QuestionPage.class);
     }
 
     /** Returns the whole ruling, or an empty value while the question is collecting answers. */
@@ -252,12 +295,12 @@ public final class HostClient implements AutoCloseable {
     }
 
     public CompletableFuture<AnswerReport> getAnswer(String roomId, int question, String playerId) {
-        return readDocument(
+        return requests.readDocument(
                 getQuestionPath(roomId, question) + "/answers/" + encodeSegment(playerId), AnswerReport.class);
     }
 
     public CompletableFuture<AnswerPage> listAnswers(String roomId, int question, @Nullable String after, int limit) {
-        return readPage(getQuestionPath(roomId, question) + "/answers", after, limit, AnswerPage.class);
+        return requests.readPage(getQuestionPath(roomId, question) + "/answers", after, limit, AnswerPage.class);
     }
 
     /** Voids an open or a ruled question. A repeated call returns the first judgement. */
@@ -270,50 +313,82 @@ public final class HostClient implements AutoCloseable {
                 getQuestionPath(roomId, question) + "/disqualifications/" + encodeSegment(playerId), reason);
     }
 
+    /** Replaces a ruled question's answer key. {@code regrade} counts its regrades from 1; a repeated call returns the first judgement. */
+    public CompletableFuture<Judgement> regradeQuestion(
+            String roomId, int question, int regrade, RegradeRequest request) {
+        return requests.sendKeyedWrite(
+                        HttpMethod.PUT, getQuestionPath(roomId, question) + "/regrades/" + regrade, request)
+                .thenApply(response -> response.decodeBody(Judgement.class));
+    }
+
+    public StandingsClient standings() {
+        return new StandingsClient(requests, "/v1/rooms/");
+    }
+
     /** Lists the players for whom an open question waits, and the time until each wait ends. */
     public CompletableFuture<AwaitedPlayerList> listAwaitedPlayers(String roomId, int question) {
-        return readDocument(getQuestionPath(roomId, question) + "/awaited", AwaitedPlayerList.class);
+        return requests.readDocument(getQuestionPath(roomId, question) + "/awaited", AwaitedPlayerList.class);
     }
 
     /** Ranks the accepted answers now. If that ends a wait, the winner is not verified. A ruled question keeps its ruling. */
     public CompletableFuture<Outcome> closeQuestion(String roomId, int question) {
-        return transport
-                .sendWithRetry(createWrite(HttpMethod.POST, getQuestionPath(roomId, question) + "/close", null)
-                        .withIdempotencyKey())
+        return requests.sendKeyedWrite(HttpMethod.POST, getQuestionPath(roomId, question) + "/close", null)
                 .thenApply(response -> response.decodeBody(Outcome.class));
+    }
+
+    /** Publishes a ruling that {@link Publication#ON_RELEASE} withheld. Fails with {@code question_open} before the ruling. */
+    public CompletableFuture<Outcome> releaseRuling(String roomId, int question) {
+        return requests.sendKeyedWrite(HttpMethod.POST, getQuestionPath(roomId, question) + "/release", null)
+                .thenApply(response -> response.decodeBody(Outcome.class));
+    }
+
+    /** Like {@link #releaseRuling}, for up to 10,000 rooms. It releases none while one has no ruling. */
+    public CompletableFuture<Void> releaseRulings(List<OpenedQuestion> rooms) {
+        return requests.sendWrite(HttpMethod.POST, "/v1/releases", new BulkReleaseRequest(rooms))
+                .thenAccept(HostResponse::requireSuccess);
     }
 
     /** Returns a ruled question's current winner, with its judgements applied. */
     public CompletableFuture<Outcome> getOutcome(String roomId, int question) {
-        return readDocument(getQuestionPath(roomId, question) + "/outcome", Outcome.class);
+        return requests.readDocument(getQuestionPath(roomId, question) + "/outcome", Outcome.class);
     }
 
     /** Returns the signed ruling, body and judgements, or an empty value while the question is collecting answers. */
     public CompletableFuture<Optional<SignedCertificate>> getCertificate(String roomId, int question) {
-        return sendRead(getQuestionPath(roomId, question) + "/certificate", 0)
-                .thenApply(response -> response.status() == 202
-                        ? Optional.empty()
-                        : Optional.of(response.decodeBody(SignedCertificate.class)));
+        return requests.pollDocument(getQuestionPath(roomId, question) + "/certificate", 0, SignedCertificate.class);
     }
 
     /** Returns the keys for {@link SignedCertificate#verify}. Read them again after a rotation. */
     public CompletableFuture<SigningKeySet> getSigningKeys() {
-        return readDocument(SigningKeySet.PATH, SigningKeySet.class);
+        return requests.readDocument(SigningKeySet.PATH, SigningKeySet.class);
     }
 
     public CompletableFuture<List<String>> listFeedPartitions() {
-        return readDocument("/v1/feeds", FeedPartitions.class).thenApply(FeedPartitions::partitions);
+        return requests.readDocument("/v1/feeds", FeedPartitions.class).thenApply(FeedPartitions::partitions);
     }
 
     /** Reads the rulings after {@code cursor} (null: from the start), waiting up to {@code waitMs} for the first. */
     public CompletableFuture<FeedPage> readFeed(String partition, @Nullable String cursor, int waitMs, int limit) {
-        return pollFeed(encodeSegment(partition), cursor, waitMs, limit, FeedPage.class);
+        return pollFeed(encodeSegment(partition) + "?", cursor, waitMs, limit, FeedPage.class);
     }
 
     /** Like {@link #readFeed}, and with the same cursors, for all events: rulings, judgements and the end of rooms. */
     public CompletableFuture<FeedEventPage> readFeedEvents(
             String partition, @Nullable String cursor, int waitMs, int limit) {
-        return pollFeed(encodeSegment(partition) + "/events", cursor, waitMs, limit, FeedEventPage.class);
+        return pollFeed(encodeSegment(partition) + "/events?", cursor, waitMs, limit, FeedEventPage.class);
+    }
+
+    /** Like {@link #readFeedEvents}, but only up to the last event that a continuous backup holds. */
+    public CompletableFuture<FeedEventPage> readArchivedFeedEvents(
+            String partition, @Nullable String cursor, int waitMs, int limit) {
+        return pollFeed(encodeSegment(partition) + "/events?archived=true&", cursor, waitMs, limit, FeedEventPage.class)
+                .thenApply(page -> {
+                    if (page.archivedPosition() == null && !page.events().isEmpty()) {
+                        throw new IllegalStateException(
+                                "a node of release 0.4.0 or earlier ignores archived=true; upgrade the cluster");
+                    }
+                    return page;
+                });
     }
 
     /**
@@ -355,7 +430,7 @@ public final class HostClient implements AutoCloseable {
     }
 
     private CompletableFuture<Optional<Ruling>> pollRuling(String roomId, int question, int waitMs) {
-        return sendRead(getQuestionPath(roomId, question) + "/ruling?wait_ms=" + waitMs, waitMs)
+        return requests.sendRead(getQuestionPath(roomId, question) + "/ruling?wait_ms=" + waitMs, waitMs)
                 .thenCompose(response -> {
                     if (response.status() == 202) {
                         return CompletableFuture.completedFuture(Optional.empty());
@@ -374,32 +449,20 @@ public final class HostClient implements AutoCloseable {
             throw new IllegalStateException(
                     "empty page at offset=" + entries.size() + " with ranked_count=" + page.rankedCount());
         }
-        return sendRead(getQuestionPath(page.roomId(), page.question()) + "/ruling?offset=" + entries.size(), 0)
+        return requests.sendRead(
+                        getQuestionPath(page.roomId(), page.question()) + "/ruling?offset=" + entries.size(), 0)
                 .thenCompose(response -> collectPages(response.decodeBody(Ruling.class), entries));
     }
 
     private <T> CompletableFuture<T> pollFeed(
-            String path, @Nullable String cursor, int waitMs, int limit, Class<T> type) {
-        return sendRead("/v1/feeds/" + path + "?wait_ms=" + waitMs + "&" + formatPageQuery(cursor, limit), waitMs)
+            String prefix, @Nullable String cursor, int waitMs, int limit, Class<T> type) {
+        return requests.sendRead(
+                        "/v1/feeds/" + prefix + "wait_ms=" + waitMs + "&" + formatPageQuery(cursor, limit), waitMs)
                 .thenApply(response -> response.decodeBody(type));
     }
 
-    private <T> CompletableFuture<T> readPage(String path, @Nullable String after, int limit, Class<T> type) {
-        return readDocument(path + "?" + formatPageQuery(after, limit), type);
-    }
-
-    private <T> CompletableFuture<T> readDocument(String target, Class<T> type) {
-        return sendRead(target, 0).thenApply(response -> response.decodeBody(type));
-    }
-
-    private CompletableFuture<HostResponse> sendRead(String target, int waitMs) {
-        return transport.sendWithRetry(new HostCall(HttpMethod.GET, target, EMPTY_BODY, waitMs, false));
-    }
-
     private CompletableFuture<Judgement> sendJudgement(String target, String reason) {
-        return transport
-                .sendWithRetry(createWrite(HttpMethod.PUT, target, new ReasonRequest(reason))
-                        .withIdempotencyKey())
+        return requests.sendKeyedWrite(HttpMethod.PUT, target, new ReasonRequest(reason))
                 .thenApply(response -> response.decodeBody(Judgement.class));
     }
 
@@ -407,47 +470,20 @@ public final class HostClient implements AutoCloseable {
         return sendFenced(getRoomPath(roomId), method.name(), path, body).thenAccept(HostResponse::requireSuccess);
     }
 
-    private CompletableFuture<HostResponse> sendWrite(HttpMethod method, String target, @Nullable Object body) {
-        return transport.sendWithRetry(createWrite(method, target, body));
-    }
-
-    private static HostCall createWrite(HttpMethod method, String target, @Nullable Object body) {
-        return new HostCall(method, target, body == null ? EMPTY_BODY : HostJson.encode(body), 0, false);
-    }
-
     private static HostCall createCall(String method, String target, byte @Nullable [] body) {
         return new HostCall(
                 HttpMethod.valueOf(method), target, body == null ? EMPTY_BODY : body, 0, method.equals("PUT"));
-    }
-
-    private static String formatPageQuery(@Nullable String after, int limit) {
-        return "limit=" + limit + (after == null ? "" : "&after=" + encodeComponent(after));
     }
 
     private static String getBanPath(String roomId, String playerId) {
         return getRoomPath(roomId) + "/bans/" + encodeSegment(playerId);
     }
 
-    private static String getRoomPath(String roomId) {
+    static String getRoomPath(String roomId) {
         return "/v1/rooms/" + encodeSegment(roomId);
     }
 
     private static String getQuestionPath(String roomId, int question) {
         return getRoomPath(roomId) + "/questions/" + question;
-    }
-
-    /** A proxy resolves "." and "..", so that removing the player ".." would delete the room. A lone surrogate would become "?". */
-    private static String encodeSegment(String id) {
-        if (id.isEmpty()
-                || id.equals(".")
-                || id.equals("..")
-                || !UTF_8.newEncoder().canEncode(id)) {
-            throw new IllegalArgumentException("the ID \"" + id + "\" is not a valid path segment");
-        }
-        return encodeComponent(id);
-    }
-
-    private static String encodeComponent(String text) {
-        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Settings of a {@link HostClient}.
  *
  * @param nodeUrls HTTP or HTTPS base URLs of any nodes of one cluster
+ * @param apiKey surrounding whitespace, such as the final newline of a secret's file, is dropped
  * @param attemptTimeout the longest wait for one response, on top of a long poll's {@code wait_ms}
  * @param retryTimeout no retry starts later than this after the first attempt
  * @param trustedCertificatesFile PEM certificates to trust for HTTPS; null selects the JDK's trust store
@@ -23,6 +24,7 @@ public record HostClientOptions(
         @Nullable Path trustedCertificatesFile) {
     public HostClientOptions {
         nodeUrls = List.copyOf(nodeUrls);
+        apiKey = apiKey.strip();
         if (nodeUrls.isEmpty()) {
             throw new IllegalArgumentException("nodeUrls is empty");
         }

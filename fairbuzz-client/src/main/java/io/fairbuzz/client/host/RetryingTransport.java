@@ -35,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends calls to the nodes in rotation and retries them on other nodes. One event loop owns all mutable state. */
 final class RetryingTransport implements AutoCloseable {
-    private static final long HEDGE_DELAY_MS = 1_000;
     private static final long BACKOFF_STEP_MS = 50;
     private static final long MAX_BACKOFF_MS = 500;
 
@@ -44,12 +43,14 @@ final class RetryingTransport implements AutoCloseable {
     private final List<NodePool> pools = new ArrayList<>();
     private final Set<CompletableFuture<HostResponse>> unfinishedResults = ConcurrentHashMap.newKeySet();
     private final Duration retryTimeout;
+    private final long hedgeDelayMs;
     private final int stride;
     private int rotationIndex;
     private volatile boolean isClosed;
 
-    RetryingTransport(HostClientOptions options) {
+    RetryingTransport(HostClientOptions options, long hedgeDelayMs) {
         retryTimeout = options.retryTimeout();
+        this.hedgeDelayMs = hedgeDelayMs;
         stride = computeStride(options.nodeUrls().size());
         // Otherwise a backend's instances, which make the same calls, would all send each batch to the same node.
         rotationIndex = ThreadLocalRandom.current().nextInt(options.nodeUrls().size());
@@ -234,7 +235,7 @@ final class RetryingTransport implements AutoCloseable {
                 }
             });
             if (call.isHedged() && !isExpired()) {
-                scheduleSuccessor(attempt, nodeIndex, HEDGE_DELAY_MS * Math.min(attempt, pools.size() + 1));
+                scheduleSuccessor(attempt, nodeIndex, hedgeDelayMs * Math.min(attempt, pools.size() + 1));
             }
         }
 

@@ -46,7 +46,7 @@ public abstract class AbstractPlayerClient implements Scheduler, Executor, AutoC
     private PlayerSession createSession(
             String token, List<String> endpoints, PlayerListener listener, Connector sessionConnector) {
         ClientMessage.Join join =
-                new ClientMessage.Join(token, UUID.randomUUID().toString(), true);
+                new ClientMessage.Join(token, UUID.randomUUID().toString(), true).withAcceptedTimeouts();
         return new PlayerSession(join, endpoints, sessionConnector, this, listener);
     }
 

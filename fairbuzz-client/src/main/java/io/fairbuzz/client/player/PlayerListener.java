@@ -27,14 +27,20 @@ public interface PlayerListener {
     /** Called once for each question. */
     default void onRuling(ServerMessage.Ruling ruling) {}
 
-    /** The host voided a ruled question or disqualified a player from it. Stale and repeated frames are dropped. */
+    /** The host voided or regraded a ruled question, or disqualified a player from it. Stale and repeated frames are dropped. */
     default void onOutcome(ServerMessage.JudgedOutcome outcome) {}
+
+    /** Follows each ruling or judgement of a question with points, and the join. Stale and repeated frames are dropped. */
+    default void onStandings(ServerMessage.Standings standings) {}
 
     /** The prompt and choice of a question that this session has not seen, before its replayed prompt or ruling. */
     default void onRecap(ServerMessage.Recap recap) {}
 
     /** The sealed files to download now, for {@link io.fairbuzz.protocol.media.SealedMedia#unsealMedia}. Then call {@link PlayerSession#reportMediaLoaded}. */
     default void onMedia(PlayerSession session, ServerMessage.MediaList media) {}
+
+    /** The host's latest message, once for each revision that arrives. */
+    default void onHostMessage(ServerMessage.Message message) {}
 
     default void onFrameError(ServerMessage.FrameError error) {}
 

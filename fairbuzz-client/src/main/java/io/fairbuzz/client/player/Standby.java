@@ -104,6 +104,9 @@ final class Standby implements SessionConnection.Owner {
             handleLoss(connection, nowMicros);
         }
         if (connection == null && nowMicros >= nextDialMicros) {
+            if (!currentMain.takeStandbyPermit()) {
+                return NEVER;
+            }
             dialNextUrl(nowMicros);
         }
         return connection == null ? nextDialMicros : connection.overdueMicros;

@@ -59,6 +59,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class HostClientTest {
+    /** Exceeds the timeout of a test, so that a slow machine causes no further request. */
+    private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+
     private final List<HttpServer> servers = new ArrayList<>();
 
     @AutoClose
@@ -74,16 +77,15 @@ class HostClientTest {
         List<String> bodies = new CopyOnWriteArrayList<>();
         Set<Integer> ports = ConcurrentHashMap.newKeySet();
         client = new HostClient(startNodes(4, exchange -> {
-                    bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
-                    ports.add(exchange.getLocalAddress().getPort());
-                    switch (bodies.size()) {
-                        case 1 -> exchange.close();
-                        case 2 -> sendProblem(exchange, 503);
-                        case 3 -> {}
-                        default -> sendJson(exchange, 200, Map.of());
-                    }
-                })
-                .withTimeouts(Duration.ofMinutes(5), Duration.ofMinutes(5)));
+            bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            ports.add(exchange.getLocalAddress().getPort());
+            switch (bodies.size()) {
+                case 1 -> exchange.close();
+                case 2 -> sendProblem(exchange, 503);
+                case 3 -> {}
+                default -> sendJson(exchange, 200, Map.of());
+            }
+        }));
         assertThat(client.openQuestion("r", 1, QuestionBody.of("?").withCloseAfter(1, 50))
                         .get())
                 .isFalse();
@@ -96,8 +98,8 @@ class HostClientTest {
     @ParameterizedTest
     @CsvSource({"409,300000", "503,100"})
     void failsOnAPermanentErrorOrAtTheRetryTimeout(int status, int retryTimeoutMs) throws IOException {
-        client = new HostClient(startNodes(1, exchange -> sendProblem(exchange, status))
-                .withTimeouts(Duration.ofSeconds(30), Duration.ofMillis(retryTimeoutMs)));
+        client = createClientWithoutHedging(startNodes(1, exchange -> sendProblem(exchange, status))
+                .withTimeouts(LONG_TIMEOUT, Duration.ofMillis(retryTimeoutMs)));
         assertThatThrownBy(() -> client.getRoom("r").get())
                 .cause()
                 .isInstanceOfSatisfying(
@@ -109,7 +111,7 @@ class HostClientTest {
     @CsvSource({"unban,true", "invitation,true", "bulk media,true", "opening,false", "judgement,false"})
     void allAttemptsOfAWriteShareOneKey(String write, boolean isFenced) throws Exception {
         List<String> queries = new CopyOnWriteArrayList<>();
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             exchange.getRequestBody().readAllBytes();
             if (exchange.getRequestURI().getPath().contains("fencing-token")) {
                 var group = Map.of("room_ids", List.of("r"), "fencing_token", "1-0");
@@ -140,7 +142,7 @@ class HostClientTest {
     @Test
     void requestsTheTokenOfAnUnavailableGroupAgain() throws Exception {
         List<String> writes = new CopyOnWriteArrayList<>();
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             if (exchange.getRequestURI().getPath().equals("/v1/media")) {
                 writes.add(exchange.getRequestURI().getQuery().replaceFirst(".*&", ""));
@@ -161,7 +163,7 @@ class HostClientTest {
 
     @Test
     void matchesPipelinedResponsesToTheirRequests() throws IOException {
-        client = new HostClient(startNodes(
+        client = createClientWithoutHedging(startNodes(
                 2,
                 exchange ->
                         sendJson(exchange, exchange.getRequestURI().getPath().endsWith("7") ? 201 : 200, Map.of())));
@@ -180,11 +182,10 @@ class HostClientTest {
     void opensQuestionsThroughAProxyThatSendsSomeRequestsToAPausedNode() throws IOException {
         AtomicInteger requestCount = new AtomicInteger();
         client = new HostClient(startNodes(1, exchange -> {
-                    if (requestCount.getAndIncrement() % 3 != 0) {
-                        sendJson(exchange, 201, Map.of());
-                    }
-                })
-                .withTimeouts(Duration.ofMinutes(5), Duration.ofMinutes(5)));
+            if (requestCount.getAndIncrement() % 3 != 0) {
+                sendJson(exchange, 201, Map.of());
+            }
+        }));
         List<CompletableFuture<Boolean>> results = IntStream.range(0, 2)
                 .mapToObj(index -> client.openQuestion("r" + index, 1, QuestionBody.of("?")))
                 .toList();
@@ -197,7 +198,7 @@ class HostClientTest {
                 new RankingEntry(1, "a", 1, null, null, List.of()), new RankingEntry(2, "b", 2, null, null, List.of()));
         Ruling ruling = new Ruling("r", 1, 5, "a", 2, "digest", entries);
         AtomicBoolean isClosed = new AtomicBoolean();
-        client = new HostClient(startNodes(
+        client = createClientWithoutHedging(startNodes(
                 1,
                 exchange -> sendJson(
                         exchange,
@@ -225,7 +226,7 @@ class HostClientTest {
                     false);
             server.start(InetAddress.getLoopbackAddress(), 0);
             URI url = URI.create("https://127.0.0.1:" + server.getPort());
-            client = new HostClient(
+            client = createClientWithoutHedging(
                     HostClientOptions.of(List.of(url), "key").withTrustedCertificatesFile(isTrusted ? file : null));
             assertThatThrownBy(() -> client.getRoom("r").get()).hasMessageContainingAll(url.toString(), expectedCause);
         }
@@ -233,7 +234,7 @@ class HostClientTest {
 
     @Test
     void failsUnfinishedCallsOnClose() throws IOException {
-        client = new HostClient(startNodes(1, exchange -> {}));
+        client = createClientWithoutHedging(startNodes(1, exchange -> {}));
         CompletableFuture<RoomState> result = client.getRoom("r");
         client.close();
         assertThatThrownBy(result::get).hasMessageContaining("closed");
@@ -242,7 +243,7 @@ class HostClientTest {
     @ParameterizedTest
     @CsvSource({"false, 6", "true, 7"})
     void resumesAFeedAtTheSavedCursorAfterAnyThrowable(boolean isCommitted, int expectedQuestion) throws Exception {
-        client = new HostClient(startNodes(1, HostClientTest::serveEndlessFeed));
+        client = createClientWithoutHedging(startNodes(1, HostClientTest::serveEndlessFeed));
         BlockingQueue<Integer> questions = new SynchronousQueue<>();
         AtomicInteger callCount = new AtomicInteger();
         Map<String, String> cursors = new ConcurrentHashMap<>(Map.of("0", "4"));
@@ -272,7 +273,7 @@ class HostClientTest {
 
     @Test
     void repeatsAnEventPageAfterAnError() throws Exception {
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             if (exchange.getRequestURI().getQuery() == null) {
                 sendJson(exchange, 200, new FeedPartitions(List.of("0")));
             } else if (!exchange.getRequestURI().getQuery().contains("after=")) {
@@ -284,8 +285,9 @@ class HostClientTest {
         AtomicInteger callCount = new AtomicInteger();
         try (FeedConsumer unused =
                 FeedConsumer.startEvents(client, partition -> null, (partition, previousCursor, page) -> {
+                    boolean isFirstCall = callCount.incrementAndGet() == 1;
                     cursors.put(page.cursor());
-                    if (callCount.incrementAndGet() == 1) {
+                    if (isFirstCall) {
                         throw new AssertionError("injected");
                     }
                 })) {
@@ -297,7 +299,7 @@ class HostClientTest {
 
     @Test
     void failsACallThatStartsDuringOrAfterClose() throws Exception {
-        client = new HostClient(startNodes(1, exchange -> {}));
+        client = createClientWithoutHedging(startNodes(1, exchange -> {}));
         CompletableFuture<?> callDuringClose = client.getRoom("r").exceptionallyCompose(failure -> client.getRoom("r"));
         client.close();
         assertThatThrownBy(() -> callDuringClose.get(10, TimeUnit.SECONDS)).hasMessageContaining("client is closed");
@@ -309,14 +311,14 @@ class HostClientTest {
     void longPollsLeaveConnectionsForOtherCalls() throws Exception {
         int pollCount = 1_024;
         Semaphore polls = new Semaphore(0);
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
                     if (exchange.getRequestMethod().equals("GET")) {
                         polls.release();
                     } else {
                         sendJson(exchange, 200, Map.of());
                     }
                 })
-                .withTimeouts(Duration.ofMinutes(5), Duration.ofSeconds(5)));
+                .withTimeouts(LONG_TIMEOUT, Duration.ofSeconds(5)));
         List<CompletableFuture<?>> rulings = IntStream.range(0, pollCount)
                 .<CompletableFuture<?>>mapToObj(index -> client.awaitRuling("r" + index, 1))
                 .toList();
@@ -328,7 +330,7 @@ class HostClientTest {
     @Test
     void reportsACursorNewerThanTheBackupOnceAndFollowsTheOtherPartitions() throws Exception {
         List<String> restoredQueries = new CopyOnWriteArrayList<>();
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             String query = exchange.getRequestURI().getQuery();
             if (query == null) {
                 sendJson(exchange, 200, new FeedPartitions(List.of("restored", "new")));
@@ -360,7 +362,7 @@ class HostClientTest {
 
     @Test
     void reportsAPartitionThatARestoreLostBeforeTheStart() throws Exception {
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             if (exchange.getRequestURI().getQuery() == null) {
                 sendJson(exchange, 200, new FeedPartitions(List.of()));
             } else {
@@ -395,7 +397,7 @@ class HostClientTest {
 
     @Test
     void reportsASecondRestoreOfAPartition() throws Exception {
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             String query = exchange.getRequestURI().getQuery();
             if (query == null) {
                 sendJson(exchange, 200, new FeedPartitions(List.of("0")));
@@ -426,14 +428,14 @@ class HostClientTest {
         List<BulkOpenResult> results =
                 List.of(new BulkOpenResult("r0", 1, 201, null, null), new BulkOpenResult("r1", 1, 503, null, null));
         AtomicBoolean hasResponded = new AtomicBoolean();
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
                     if (hasResponded.getAndSet(true)) {
                         exchange.close();
                     } else {
                         sendJson(exchange, 200, new BulkOpenResponse(results));
                     }
                 })
-                .withTimeouts(Duration.ofSeconds(30), Duration.ofSeconds(2)));
+                .withTimeouts(LONG_TIMEOUT, Duration.ofSeconds(2)));
         List<OpenedQuestion> rooms = List.of(new OpenedQuestion("r0", 1), new OpenedQuestion("r1", 1));
         assertThat(client.openQuestions(rooms, QuestionBody.of("?")).get()).isEqualTo(results);
     }
@@ -444,18 +446,13 @@ class HostClientTest {
         BulkOpenResult unavailable = new BulkOpenResult("r1", 1, 503, "unavailable", null);
         BulkOpenResult opened = new BulkOpenResult("r1", 1, 201, null, null);
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
-        client = new HostClient(startNodes(1, exchange -> {
-                    List<BulkOpenRoom> batch = HostJson.decode(
-                                    exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
-                            .rooms();
-                    BulkOpenResult other = batchSizes.isEmpty() ? unavailable : opened;
-                    batchSizes.add(batch.size());
-                    sendJson(
-                            exchange,
-                            200,
-                            new BulkOpenResponse(batch.size() == 2 ? List.of(lost, other) : List.of(other)));
-                })
-                .withTimeouts(Duration.ofSeconds(20), Duration.ofSeconds(20)));
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
+            List<BulkOpenRoom> batch = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
+                    .rooms();
+            BulkOpenResult other = batchSizes.isEmpty() ? unavailable : opened;
+            batchSizes.add(batch.size());
+            sendJson(exchange, 200, new BulkOpenResponse(batch.size() == 2 ? List.of(lost, other) : List.of(other)));
+        }));
         List<OpenedQuestion> rooms = List.of(new OpenedQuestion("r0", 1), new OpenedQuestion("r1", 1));
         assertThat(client.openQuestions(rooms, QuestionBody.of("?")).get()).containsExactly(lost, opened);
         assertThat(batchSizes).containsExactly(2, 1);
@@ -464,7 +461,7 @@ class HostClientTest {
     @Test
     void batchesAndRetriesOfAWithheldOpeningNameEachOthersRooms() throws Exception {
         List<BulkOpenRequest> requests = new CopyOnWriteArrayList<>();
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             BulkOpenRequest request = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class);
             requests.add(request);
             List<BulkOpenResult> results = request.rooms().stream()
@@ -503,7 +500,7 @@ class HostClientTest {
         List<Integer> batchSizes = new CopyOnWriteArrayList<>();
         Set<String> queries = ConcurrentHashMap.newKeySet();
         Map<String, Integer> firstStatuses = Map.of("r3", 503, "r5", 404, "r7", 429);
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             queries.add(exchange.getRequestURI().getQuery());
             List<BulkOpenRoom> batch = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
                     .rooms();
@@ -534,7 +531,7 @@ class HostClientTest {
     @Test
     void splitsAllowlistsByRequestSizeAndKeepsThemInARetry() throws Exception {
         List<List<Integer>> listSizes = new CopyOnWriteArrayList<>();
-        client = new HostClient(startNodes(1, exchange -> {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
             List<BulkOpenRoom> batch = HostJson.decode(exchange.getRequestBody().readAllBytes(), BulkOpenRequest.class)
                     .rooms();
             listSizes.add(
@@ -557,6 +554,10 @@ class HostClientTest {
                 .hasMessageContaining("roomId=b");
     }
 
+    private static HostClient createClientWithoutHedging(HostClientOptions options) {
+        return new HostClient(options, LONG_TIMEOUT.toMillis());
+    }
+
     private HostClientOptions startNodes(int nodeCount, HttpHandler handler) throws IOException {
         for (int index = 0; index < nodeCount; index++) {
             HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
@@ -565,11 +566,12 @@ class HostClientTest {
             servers.add(server);
         }
         return HostClientOptions.of(
-                servers.stream()
-                        .map(server -> URI.create(
-                                "http://127.0.0.1:" + server.getAddress().getPort()))
-                        .toList(),
-                "key");
+                        servers.stream()
+                                .map(server -> URI.create("http://127.0.0.1:"
+                                        + server.getAddress().getPort()))
+                                .toList(),
+                        "key")
+                .withTimeouts(LONG_TIMEOUT, LONG_TIMEOUT);
     }
 
     /** Serves partition 0, whose page after cursor N is the ruling of question N + 1. */

@@ -96,7 +96,14 @@ class ReconnectScenarioTest {
                 connection.completeHandshake();
                 listener.onMessage(createWelcome(connection, arguments));
             }
-            case "ping" -> listener.onMessage(new ServerMessage.Ping(1, Integer.parseInt(arguments.get(0))));
+            case "ping" ->
+                listener.onMessage(new ServerMessage.Ping(
+                        1,
+                        Integer.parseInt(arguments.get(0)),
+                        arguments.size() == 1 ? null : arguments.get(1).equals("permit=true")));
+            case "timeouts" ->
+                listener.onMessage(new ServerMessage.Timeouts(
+                        Integer.parseInt(arguments.get(0)), Integer.parseInt(arguments.get(1))));
             case "move" ->
                 listener.onMessage(
                         new ServerMessage.Move(List.of(arguments.get(0).split(","))));

@@ -9,15 +9,22 @@ import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
-import java.util.ArrayDeque;
+import io.fairbuzz.core.model.Reveal;
+import io.fairbuzz.core.model.ShowRuling;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +39,17 @@ public final class Archive {
 
     private static final int PAGES_PER_STEP = 4;
 
+    private record RulingKey(String roomId, int question) {
+        static RulingKey of(RulingHeader header) {
+            return new RulingKey(header.summary().roomId(), header.summary().question());
+        }
+    }
+
     /** The values that the store lacked at one moment: the live state and the unfinished results. */
     public final class Snapshot {
         private final Encodable liveState;
         private final List<ResultWriter> writers;
+        private final @Nullable StoredValue journalIndex = journal.captureSnapshot();
         private @Nullable Encodable openingReadings;
 
         private Snapshot(Encodable liveState, List<ResultWriter> writers) {
@@ -50,7 +64,7 @@ public final class Archive {
 
         /** For the writing thread, before any further write. */
         public void completeStore() {
-            completeStore(store::put);
+            completeStore(unrecordedStore::put);
         }
 
         /** For any thread. {@code put} must write to the store's contents of that moment, where reads also find the value. */
@@ -58,8 +72,11 @@ public final class Archive {
             for (ResultWriter writer : writers) {
                 writer.copyAllPages(put);
                 synchronized (unfinishedWriters) {
-                    unfinishedWriters.remove(writer);
+                    unfinishedWriters.remove(RulingKey.of(writer.header), writer);
                 }
+            }
+            if (journalIndex != null) {
+                put.accept(journalIndex.key(), journalIndex.value());
             }
             if (openingReadings != null) {
                 put.accept(ArchiveKeys.createOpeningReadingsKey(), openingReadings.encode());
@@ -74,15 +91,19 @@ public final class Archive {
     }
 
     private final PageIndexCache pageIndexes = new PageIndexCache();
+    private final KeyValueStore unrecordedStore;
+    private final ChangeJournal journal;
     private final KeyValueStore store;
     private final RoomStore rooms;
     private final RosterStore roster;
 
     /** Results are stored in steps, after their rulings have been sent. They are read from here until then. */
-    private final Queue<ResultWriter> unfinishedWriters = new ArrayDeque<>();
+    private final SequencedMap<RulingKey, ResultWriter> unfinishedWriters = new LinkedHashMap<>();
 
-    public Archive(KeyValueStore store) {
-        this.store = store;
+    public Archive(KeyValueStore unrecordedStore) {
+        this.unrecordedStore = unrecordedStore;
+        this.journal = new ChangeJournal(unrecordedStore);
+        this.store = journal.createRecordingStore();
         this.rooms = new RoomStore(store);
         this.roster = new RosterStore(store);
     }
@@ -99,6 +120,10 @@ public final class Archive {
                     + ", but this release reads versions 1 to " + maxVersion);
         }
         return version;
+    }
+
+    public ChangeJournal getJournal() {
+        return journal;
     }
 
     public RoomStore getRooms() {
@@ -137,12 +162,30 @@ public final class Archive {
         return new WithheldRulingStore(store);
     }
 
+    public ShowStore getShows() {
+        return new ShowStore(store);
+    }
+
+    public GuestStore getGuests() {
+        return new GuestStore(store);
+    }
+
     public RosterStore getRoster() {
         return roster;
     }
 
     public void putQuestionBody(String roomId, int question, QuestionSettings body) {
         store.put(ArchiveKeys.createQuestionBodyKey(roomId, question), body.encode());
+    }
+
+    public void putLastStandings(String roomId, String standingsId) {
+        store.put(
+                ArchiveKeys.createLastStandingsKey(roomId),
+                new BinaryWriter().writeString(standingsId).toByteArray());
+    }
+
+    public void deleteQuestionBody(String roomId, int question) {
+        store.delete(ArchiveKeys.createQuestionBodyKey(roomId, question));
     }
 
     /** Returns null if release 0.1.0, which stored no body, made the ruling. */
@@ -159,6 +202,15 @@ public final class Archive {
         return store.findValue(ArchiveKeys.createQuestionBodyKey(roomId, question), QuestionSettings::read);
     }
 
+    /** No backup holds it, because only players read it and a restored room has none. */
+    public void putReveal(String roomId, int question, Reveal reveal) {
+        store.put(ArchiveKeys.createRevealKey(roomId, question), reveal.encode());
+    }
+
+    public @Nullable Reveal findReveal(String roomId, int question) {
+        return store.findValue(ArchiveKeys.createRevealKey(roomId, question), Reveal::read);
+    }
+
     public void putJudgement(String roomId, int question, StoredJudgement judgement) {
         store.put(ArchiveKeys.createJudgementKey(roomId, question, judgement.sequence()), judgement.encode());
     }
@@ -172,6 +224,21 @@ public final class Archive {
                 ArchiveKeys.createJudgementRange(roomId, question), Integer.MAX_VALUE, StoredJudgement::read);
     }
 
+    /** Returns the number of judgements by question. Omits the questions without any. */
+    public Map<Integer, Integer> countJudgements(String roomId) {
+        Map<Integer, Integer> counts = new HashMap<>();
+        store.scan(ArchiveKeys.createJudgementRange(roomId), stored -> {
+            counts.merge(ArchiveKeys.parseQuestion(stored.key()), 1, Integer::sum);
+            return true;
+        });
+        return counts;
+    }
+
+    /** Returns the ID of the room or show whose standings count the room's last question with points, or null. */
+    public @Nullable String findLastStandings(String roomId) {
+        return store.findValue(ArchiveKeys.createLastStandingsKey(roomId), BinaryReader::readString);
+    }
+
     /** Returns the outcome of the ruling {@code header} after the completed {@code judgements}. */
     public QuestionOutcome readOutcome(RulingHeader header, List<StoredJudgement> judgements) {
         return judgements.isEmpty()
@@ -182,11 +249,13 @@ public final class Archive {
     /** Returns the outcome before any judgement. */
     public QuestionOutcome readRuledOutcome(RulingHeader header) {
         String winnerId = header.summary().winner();
-        PlayerResult winner = winnerId == null ? null : findResult(header, winnerId);
+        PlayerResult result = winnerId == null ? null : findResult(header, winnerId);
+        RankingEntry winner = result == null ? null : result.toRankingEntry();
         return new QuestionOutcome(
                 header.evidence().reason() == CloseEvidence.Reason.VOIDED,
-                winner == null ? null : winner.toRankingEntry(),
-                header.summary().winnerVerified());
+                header.isShowRoot() ? getShows().readRuling(header).winner() : winner,
+                header.summary().winnerVerified(),
+                header.margin());
     }
 
     /** Records the last question of a seat that is given up. */
@@ -205,17 +274,29 @@ public final class Archive {
     public void putRuling(RulingHeader header, QuestionResults results) {
         String roomId = header.summary().roomId();
         int question = header.summary().question();
+        ResultWriter writer = new ResultWriter(header, results);
         synchronized (unfinishedWriters) {
-            unfinishedWriters.add(new ResultWriter(header, results));
+            unfinishedWriters.put(RulingKey.of(header), writer);
         }
+        journal.recordResults(writer);
         store.put(ArchiveKeys.createHeaderKey(roomId, question), header.encode());
     }
 
+    /** {@code header} must have no results. */
+    public void putShowRuling(RulingHeader header, ShowRuling ruling) {
+        getShows().putRuling(ruling);
+        store.put(
+                ArchiveKeys.createHeaderKey(
+                        header.summary().roomId(), header.summary().question()),
+                header.encode());
+    }
+
     /** Call when the store holds a snapshot, which has all results up to its index, possibly in a later version. */
-    public void discardUnfinishedWrites() {
+    public void loadSnapshot() {
         synchronized (unfinishedWriters) {
             unfinishedWriters.clear();
         }
+        journal.loadSnapshot();
     }
 
     public boolean hasUnfinishedWrites() {
@@ -227,8 +308,9 @@ public final class Archive {
     /** Does one step of the writes that {@link #putRuling} left over, and returns whether more remain. */
     public boolean continueWrites() {
         synchronized (unfinishedWriters) {
-            if (!unfinishedWriters.isEmpty() && unfinishedWriters.element().storePages(store::put, PAGES_PER_STEP)) {
-                unfinishedWriters.remove();
+            if (!unfinishedWriters.isEmpty()
+                    && unfinishedWriters.firstEntry().getValue().storePages(unrecordedStore::put, PAGES_PER_STEP)) {
+                unfinishedWriters.pollFirstEntry();
             }
             return !unfinishedWriters.isEmpty();
         }
@@ -238,21 +320,28 @@ public final class Archive {
         return store.findValue(ArchiveKeys.createHeaderKey(roomId, question), RulingHeader::read);
     }
 
+    /** Returns the results as they were ruled, before any erasure, or null once they are only in the store. */
+    public @Nullable QuestionResults findUnfinishedResults(RulingHeader header) {
+        ResultWriter writer = findUnfinishedWriter(header);
+        return writer == null ? null : writer.results;
+    }
+
     /** Like {@link #findRuling}, but only while the results are in memory. Reads no store. */
     public @Nullable RulingHeader findUnfinishedRuling(String roomId, int question) {
         synchronized (unfinishedWriters) {
-            for (ResultWriter writer : unfinishedWriters) {
-                if (writer.header.summary().question() == question
-                        && writer.header.summary().roomId().equals(roomId)) {
-                    return writer.header;
-                }
-            }
-            return null;
+            ResultWriter writer = unfinishedWriters.get(new RulingKey(roomId, question));
+            return writer == null ? null : writer.header;
         }
     }
 
-    /** Returns at most {@code limit} ranking entries, from rank {@code offset + 1}. */
+    /** Returns at most {@code limit} ranking entries, from rank {@code offset + 1}. A show's root has only its top entries. */
     public List<RankingEntry> readRanking(RulingHeader header, int offset, int limit) {
+        if (header.isShowRoot()) {
+            return getShows().readRuling(header).top().stream()
+                    .skip(offset)
+                    .limit(limit)
+                    .toList();
+        }
         int end = (int) Math.min(header.summary().rankedCount(), (long) offset + limit);
         return readResults(header, offset, end - offset).stream()
                 .map(PlayerResult::toRankingEntry)
@@ -265,8 +354,8 @@ public final class Archive {
         List<PlayerResult> results = new ArrayList<>();
         for (int page = offset / ResultPages.PAGE_SIZE; offset + results.size() < end; page++) {
             int pageStart = page * ResultPages.PAGE_SIZE;
-            results.addAll(readPage(header, page)
-                    .subList(Math.max(0, offset - pageStart), Math.min(ResultPages.PAGE_SIZE, end - pageStart)));
+            List<PlayerResult> prefix = readPage(header, page, end - pageStart);
+            results.addAll(prefix.subList(Math.max(0, offset - pageStart), prefix.size()));
         }
         return results;
     }
@@ -295,7 +384,7 @@ public final class Archive {
             return;
         }
         int page = found.position() / ResultPages.PAGE_SIZE;
-        List<PlayerResult> results = new ArrayList<>(readPage(header, page));
+        List<PlayerResult> results = new ArrayList<>(readPage(header, page, ResultPages.PAGE_SIZE));
         results.set(found.position() % ResultPages.PAGE_SIZE, updated);
         store.put(
                 ArchiveKeys.createResultsKey(
@@ -303,8 +392,8 @@ public final class Archive {
                 new BinaryWriter().writeList(results).toByteArray());
         synchronized (unfinishedWriters) {
             // A snapshot's thread may have finished the writer meanwhile. Its pages precede the one above in the store.
-            if (writer != null && unfinishedWriters.remove(writer)) {
-                unfinishedWriters.add(writer.withResult(found.position(), updated));
+            if (writer != null && unfinishedWriters.remove(RulingKey.of(header), writer)) {
+                unfinishedWriters.put(RulingKey.of(header), writer.withResult(found.position(), updated));
             }
         }
     }
@@ -332,16 +421,43 @@ public final class Archive {
 
     public Snapshot captureSnapshot(Encodable liveState) {
         synchronized (unfinishedWriters) {
-            return new Snapshot(liveState, List.copyOf(unfinishedWriters));
+            return new Snapshot(liveState, List.copyOf(unfinishedWriters.values()));
         }
     }
 
     /** Returns an action, for any thread, that adds the results which the store now lacks to a copy of its present contents. */
     public Consumer<KeyValueStore> captureUnfinishedWrites() {
         synchronized (unfinishedWriters) {
-            List<ResultWriter> writers = List.copyOf(unfinishedWriters);
+            List<ResultWriter> writers = List.copyOf(unfinishedWriters.values());
             return copy -> writers.forEach(writer -> writer.copyAllPages(copy::put));
         }
+    }
+
+    /** Returns an action, for any thread, that takes a copy of the store's present contents and returns all its {@link ChangePages}. */
+    public Function<KeyValueStore, Function<byte[], List<StoredValue>>> captureAllChanges() {
+        Consumer<KeyValueStore> finishWrites = captureUnfinishedWrites();
+        return copy -> {
+            finishWrites.accept(copy);
+            return afterKey -> ChangePages.readAllValues(copy, afterKey);
+        };
+    }
+
+    /** Like {@link #captureAllChanges}, for the log entries after {@code afterIndex}. Requires {@link ChangeJournal#hasChangesAfter}. */
+    public Function<KeyValueStore, Function<byte[], List<StoredValue>>> captureChanges(long afterIndex) {
+        Supplier<NavigableSet<byte[]>> listKeys = journal.captureKeys(afterIndex);
+        Map<RulingKey, ResultWriter> writers;
+        synchronized (unfinishedWriters) {
+            writers = Map.copyOf(unfinishedWriters);
+        }
+        return copy -> {
+            NavigableSet<byte[]> keys = listKeys.get();
+            writers.forEach((ruling, writer) -> {
+                if (keys.contains(ArchiveKeys.createHeaderKey(ruling.roomId(), ruling.question()))) {
+                    writer.copyAllPages(copy::put);
+                }
+            });
+            return afterKey -> ChangePages.readKeys(copy, keys, afterKey);
+        };
     }
 
     /** The value starts with its format version. */
@@ -392,21 +508,23 @@ public final class Archive {
 
     private @Nullable ResultWriter findUnfinishedWriter(RulingHeader header) {
         synchronized (unfinishedWriters) {
-            for (ResultWriter writer : unfinishedWriters) {
-                if (writer.header.summary().digest().equals(header.summary().digest())) {
-                    return writer;
-                }
-            }
-            return null;
+            return unfinishedWriters.get(RulingKey.of(header));
         }
     }
 
-    private List<PlayerResult> readPage(RulingHeader header, int page) {
+    /** Decodes only the first {@code maxCount} results. */
+    private List<PlayerResult> readPage(RulingHeader header, int page, int maxCount) {
         ResultWriter writer = findUnfinishedWriter(header);
         if (writer != null) {
-            return writer.getPage(page);
+            List<PlayerResult> all = writer.getPage(page);
+            return all.subList(0, Math.min(maxCount, all.size()));
         }
-        return new BinaryReader(readStoredPage(header, page)).readList(PlayerResult::read);
+        BinaryReader reader = new BinaryReader(readStoredPage(header, page));
+        List<PlayerResult> results = new ArrayList<>();
+        for (int count = Math.min(maxCount, reader.readInt()); count > 0; count--) {
+            results.add(PlayerResult.read(reader));
+        }
+        return results;
     }
 
     private byte[] readStoredPage(RulingHeader header, int page) {

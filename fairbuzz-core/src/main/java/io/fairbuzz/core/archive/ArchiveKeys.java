@@ -28,6 +28,14 @@ final class ArchiveKeys {
     private static final byte PLAYER_ERASURE = 31;
     private static final byte MEDIA = 40;
     private static final byte ERASED_LATE_REACTION = 55;
+    private static final byte SHOW = 60;
+    private static final byte SHOW_RULING = 61;
+    private static final byte SHOW_SLOT = 62;
+    private static final byte SHOW_RANKS = 63;
+    private static final byte SHOW_VERDICT = 64;
+    private static final byte AWAITED_RELEASE = 65;
+    private static final byte MESSAGE = 80;
+    private static final byte LAST_STANDINGS = 70;
 
     /** Exported last, so that a backup which lacks part of a room because of its deletion has the tombstone. */
     private static final byte TOMBSTONE = 125;
@@ -35,6 +43,12 @@ final class ArchiveKeys {
     private static final byte PENDING_ERASURE = 126;
     private static final byte LIVE_STATE = 127;
     private static final byte WITHHELD_RULING = (byte) 165;
+    private static final byte PENDING_SHOW_QUESTION = (byte) 166;
+    private static final byte GUEST_DATA = (byte) 175;
+    private static final byte JOIN_CODE = (byte) 176;
+    private static final byte REVEAL = (byte) 177;
+    private static final byte ARCHIVED_POSITION = (byte) 185;
+    private static final byte JOURNAL_INDEX = (byte) 186;
     private static final byte RESTORE_PROGRESS = (byte) 200;
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
@@ -59,12 +73,32 @@ final class ArchiveKeys {
             PLAYER,
             LATE_WINNER,
             MEDIA,
+            REVEAL,
+            MESSAGE,
+            GUEST_DATA,
             ERASED_LATE_REACTION,
+            SHOW,
+            SHOW_RULING,
+            SHOW_SLOT,
+            SHOW_RANKS,
+            SHOW_VERDICT,
+            AWAITED_RELEASE,
+            LAST_STANDINGS,
             EVICTION);
 
     /** The prefixes whose room ID is followed by a question number. */
-    private static final List<Byte> QUESTION_DATA =
-            List.of(HEADER, LATE_ANSWER, RESULTS, INDEX, QUESTION_BODY, JUDGEMENT, LATE_WINNER, ERASED_LATE_REACTION);
+    private static final List<Byte> QUESTION_DATA = List.of(
+            HEADER,
+            LATE_ANSWER,
+            RESULTS,
+            INDEX,
+            QUESTION_BODY,
+            JUDGEMENT,
+            LATE_WINNER,
+            ERASED_LATE_REACTION,
+            SHOW_RULING,
+            SHOW_RANKS,
+            SHOW_VERDICT);
 
     static final KeyRange ROOMS = KeyRange.ofPrefix(ROOM);
     static final KeyRange RULING_HEADERS = KeyRange.ofPrefix(HEADER);
@@ -83,7 +117,16 @@ final class ArchiveKeys {
     static final KeyRange PLAYER_ERASURES = KeyRange.ofPrefix(PLAYER_ERASURE);
     static final KeyRange PENDING_COMPACTIONS = KeyRange.ofPrefix(PENDING_COMPACTION);
     static final KeyRange WITHHELD_RULINGS = KeyRange.ofPrefix(WITHHELD_RULING);
+    static final KeyRange AWAITED_RELEASES = KeyRange.ofPrefix(AWAITED_RELEASE);
+    static final KeyRange SHOWS = KeyRange.ofPrefix(SHOW);
+    static final KeyRange PENDING_SHOW_QUESTIONS = KeyRange.ofPrefix(PENDING_SHOW_QUESTION);
+    /** The values that refer to other shards. */
+    static final KeyRange SHOW_DATA = new KeyRange(new byte[] {SHOW}, new byte[] {SHOW_VERDICT + 1});
+
     static final KeyRange EXPORTED = new KeyRange(new byte[] {ROOM}, new byte[] {PENDING_ERASURE});
+
+    /** The other keys of a {@link StoreDigest}. Only protocol version 5 writes them, so digests agree during an upgrade. */
+    static final KeyRange DIGESTED_UNEXPORTED = new KeyRange(new byte[] {WITHHELD_RULING}, new byte[] {REVEAL + 1});
 
     private ArchiveKeys() {}
 
@@ -95,8 +138,66 @@ final class ArchiveKeys {
         return startRoomKey(WITHHELD_RULING, roomId).toByteArray();
     }
 
+    static byte[] createShowKey(String showId) {
+        return startRoomKey(SHOW, showId).toByteArray();
+    }
+
+    static byte[] createShowRulingKey(String showId, int question) {
+        return startQuestionKey(SHOW_RULING, showId, question).toByteArray();
+    }
+
+    static byte[] createPendingShowQuestionKey(String showId, int question) {
+        return startQuestionKey(PENDING_SHOW_QUESTION, showId, question).toByteArray();
+    }
+
+    static byte[] createShowSlotKey(String roomId, String showId, int showQuestion) {
+        return startRoomKey(SHOW_SLOT, roomId)
+                .writeString(showId)
+                .writeNumber(showQuestion)
+                .toByteArray();
+    }
+
+    static KeyRange createShowSlotRange(String roomId) {
+        return KeyRange.ofPrefix(startRoomKey(SHOW_SLOT, roomId).toByteArray());
+    }
+
+    static String parseSlotShowId(byte[] slotKey) {
+        return skipRoomId(slotKey).readString();
+    }
+
+    static byte[] createAwaitedReleaseKey(String roomId) {
+        return startRoomKey(AWAITED_RELEASE, roomId).toByteArray();
+    }
+
+    static byte[] createShowRanksKey(String roomId, int question) {
+        return startQuestionKey(SHOW_RANKS, roomId, question).toByteArray();
+    }
+
+    static byte[] createRevealKey(String roomId, int question) {
+        return startQuestionKey(REVEAL, roomId, question).toByteArray();
+    }
+
+    static byte[] createShowVerdictKey(String roomId, int question) {
+        return startQuestionKey(SHOW_VERDICT, roomId, question).toByteArray();
+    }
+
     static byte[] createMediaKey(String roomId) {
         return startRoomKey(MEDIA, roomId).toByteArray();
+    }
+
+    static byte[] createMessageKey(String roomId) {
+        return startRoomKey(MESSAGE, roomId).toByteArray();
+    }
+
+    static byte[] createGuestDataKey(String roomId, int kind, String name) {
+        return startRoomKey(GUEST_DATA, roomId)
+                .writeByte(kind)
+                .writeString(name)
+                .toByteArray();
+    }
+
+    static byte[] createJoinCodeKey(String code) {
+        return new BinaryWriter().writeByte(JOIN_CODE).writeString(code).toByteArray();
     }
 
     static byte[] createDepartureKey(String roomId, String playerId) {
@@ -121,6 +222,14 @@ final class ArchiveKeys {
 
     static byte[] createRestoreProgressKey() {
         return new byte[] {RESTORE_PROGRESS};
+    }
+
+    static byte[] createArchivedPositionKey() {
+        return new byte[] {ARCHIVED_POSITION};
+    }
+
+    static byte[] createJournalIndexKey() {
+        return new byte[] {JOURNAL_INDEX};
     }
 
     static byte[] createResetEpochKey() {
@@ -209,6 +318,14 @@ final class ArchiveKeys {
                 .writeByte(sequence >> Byte.SIZE)
                 .writeByte(sequence)
                 .toByteArray();
+    }
+
+    static byte[] createLastStandingsKey(String roomId) {
+        return startRoomKey(LAST_STANDINGS, roomId).toByteArray();
+    }
+
+    static KeyRange createJudgementRange(String roomId) {
+        return KeyRange.ofPrefix(startRoomKey(JUDGEMENT, roomId).toByteArray());
     }
 
     static KeyRange createJudgementRange(String roomId, int question) {

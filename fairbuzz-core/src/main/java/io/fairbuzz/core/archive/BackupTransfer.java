@@ -3,6 +3,7 @@ package io.fairbuzz.core.archive;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomIds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Copies stored values to and from a backup. The data of a deleted room goes in neither direction. */
 final class BackupTransfer {
     /** Only a page with a single value is larger, so that every page fits into a request body. */
-    private static final int MAX_PAGE_BYTES = 256 * 1024;
+    static final int MAX_PAGE_BYTES = 256 * 1024;
 
     private final KeyValueStore store;
     private final RoomStore rooms;
@@ -35,18 +36,25 @@ final class BackupTransfer {
     }
 
     /** A read-only key can take a backup, and a restored shard never serves the body of a question without a ruling. */
-    private StoredValue hideOpenQuestion(StoredValue value) {
+    private @Nullable StoredValue hideOpenQuestion(StoredValue value) {
         byte[] key = value.key();
+        if (ArchiveKeys.AWAITED_RELEASES.contains(key)) {
+            int question = new BinaryReader(value.value()).readInt();
+            return store.get(ArchiveKeys.createHeaderKey(ArchiveKeys.parseRoomId(key), question)) == null
+                    ? null
+                    : value;
+        }
         if (!ArchiveKeys.QUESTION_BODIES.contains(key)
                 || store.get(ArchiveKeys.createHeaderKey(ArchiveKeys.parseRoomId(key), ArchiveKeys.parseQuestion(key)))
                         != null) {
             return value;
         }
-        return new StoredValue(
-                key,
-                QuestionSettings.read(new BinaryReader(value.value()))
-                        .withoutCorrectChoices()
-                        .encode());
+        QuestionSettings body = QuestionSettings.read(new BinaryReader(value.value()));
+        // A show's question may be scheduled, and its prompt still secret.
+        QuestionSettings hidden = RoomIds.isShow(ArchiveKeys.parseRoomId(key))
+                ? new QuestionSettings("null", body.answerWindowMicros(), 0, null, null, List.of(), "")
+                : body.withoutCorrectChoices();
+        return new StoredValue(key, hidden.encode());
     }
 
     /** Returns the first values of {@code range}, as {@code convert} returns them. It returns null to omit one. */

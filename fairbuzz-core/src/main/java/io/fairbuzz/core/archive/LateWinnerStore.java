@@ -46,6 +46,11 @@ public final class LateWinnerStore {
         return store.findValue(ArchiveKeys.createErasedLateReactionKey(roomId, question), BinaryReader::readLong);
     }
 
+    public boolean hasLateAnswers(String roomId, int question) {
+        return !store.listValues(ArchiveKeys.createLateAnswerRange(roomId, question), 1)
+                .isEmpty();
+    }
+
     /** Passes each player ID and late answer to {@code visitor}, until it returns false. It must not write. */
     public void scanLateAnswers(String roomId, int question, BiPredicate<String, JudgedAnswer> visitor) {
         store.scan(

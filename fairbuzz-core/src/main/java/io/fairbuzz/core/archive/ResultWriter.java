@@ -2,12 +2,14 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.RulingSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Stores one question's results in the layout of {@link ResultPages}, a page at a time. */
@@ -83,6 +85,17 @@ final class ResultWriter {
             put.accept(ArchiveKeys.createIndexKey(roomId, question, nextBucket), buckets[nextBucket].toByteArray());
         }
         return nextBucket == buckets.length;
+    }
+
+    /** Passes the key of each page and index bucket to {@code visitor}. */
+    void visitKeys(Consumer<byte[]> visitor) {
+        RulingSummary summary = header.summary();
+        for (int page = 0; page < pageCount; page++) {
+            visitor.accept(ArchiveKeys.createResultsKey(summary.roomId(), summary.question(), page));
+        }
+        for (int bucket = 0; bucket < buckets.length; bucket++) {
+            visitor.accept(ArchiveKeys.createIndexKey(summary.roomId(), summary.question(), bucket));
+        }
     }
 
     /** For any thread. The writing thread may continue this writer meanwhile. */

@@ -2,7 +2,9 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.model.HostMessage;
 import io.fairbuzz.core.model.MediaAnnouncement;
+import io.fairbuzz.core.model.RoomIds;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +30,16 @@ public final class RoomStore {
         return store.findValue(ArchiveKeys.createRoomKey(roomId), RoomHeader::read);
     }
 
-    /** Returns, in order, the headers of the first {@code limit} rooms after {@code afterRoomId}, which may be empty. */
+    /** Returns, in order, the headers of the first {@code limit} visible rooms after {@code afterRoomId}, which may be empty. */
     public Map<String, RoomHeader> listHeaders(String afterRoomId, int limit) {
         Map<String, RoomHeader> headers = new LinkedHashMap<>();
-        for (StoredValue stored :
-                store.listValues(ArchiveKeys.ROOMS.startAfter(ArchiveKeys.createRoomKey(afterRoomId)), limit)) {
-            headers.put(ArchiveKeys.parseRoomId(stored.key()), RoomHeader.read(new BinaryReader(stored.value())));
-        }
+        store.scan(ArchiveKeys.ROOMS.startAfter(ArchiveKeys.createRoomKey(afterRoomId)), stored -> {
+            String roomId = ArchiveKeys.parseRoomId(stored.key());
+            if (RoomIds.isVisible(roomId)) {
+                headers.put(roomId, RoomHeader.read(new BinaryReader(stored.value())));
+            }
+            return headers.size() < limit;
+        });
         return headers;
     }
 
@@ -50,6 +55,19 @@ public final class RoomStore {
     public MediaAnnouncement readMedia(String roomId) {
         return Objects.requireNonNullElse(
                 store.findValue(ArchiveKeys.createMediaKey(roomId), MediaAnnouncement::read), MediaAnnouncement.NONE);
+    }
+
+    /** Raises the revision, unless {@code json} equals the stored message. */
+    public void putMessage(String roomId, String json) {
+        HostMessage previous = readMessage(roomId);
+        if (!previous.json().equals(json)) {
+            store.put(ArchiveKeys.createMessageKey(roomId), new HostMessage(previous.revision() + 1, json).encode());
+        }
+    }
+
+    public HostMessage readMessage(String roomId) {
+        return Objects.requireNonNullElse(
+                store.findValue(ArchiveKeys.createMessageKey(roomId), HostMessage::read), HostMessage.NONE);
     }
 
     public void putClaim(String keyHash, RoomClaim claim) {
@@ -98,20 +116,20 @@ public final class RoomStore {
 
     /** Replaces the header with a tombstone. The room's other values stay, never served, until each replica erases them. */
     public void deleteRoom(String roomId) {
-        store.put(ArchiveKeys.createTombstoneKey(roomId), NO_VALUE);
+        RoomHeader header = findHeader(roomId);
+        // Only protocol version 5 withholds, so an earlier release's log replays unchanged.
+        store.put(
+                ArchiveKeys.createTombstoneKey(roomId),
+                header == null || header.lastWithheld() == 0
+                        ? NO_VALUE
+                        : new BinaryWriter().writeNumber(header.lastWithheld()).toByteArray());
         store.put(ArchiveKeys.createPendingErasureKey(roomId), NO_VALUE);
+        new GuestStore(store).deleteCode(roomId);
         store.delete(ArchiveKeys.createRoomKey(roomId));
     }
 
-    /** Adds to a tombstone that the room ended with a bulk opening's {@code question}, whose retry must know of that ruling. */
-    public void putRevealedQuestion(String roomId, int question) {
-        store.put(
-                ArchiveKeys.createTombstoneKey(roomId),
-                new BinaryWriter().writeNumber(question).toByteArray());
-    }
-
-    /** Returns the value of {@link #putRevealedQuestion}, or 0. */
-    public int findRevealedQuestion(String roomId) {
+    /** Returns the {@link RoomHeader#lastWithheld} of a deleted room, or 0. A retry of a bulk opening must know of its rulings. */
+    public int findLastRevealedQuestion(String roomId) {
         byte[] tombstone = store.get(ArchiveKeys.createTombstoneKey(roomId));
         return tombstone == null || tombstone.length == 0 ? 0 : new BinaryReader(tombstone).readInt();
     }

@@ -57,11 +57,13 @@ public final class RosterStore {
         }
     }
 
-    /** Keeps a ban, without its reason. */
+    /** Keeps a ban, without its reason, and a banned guest's name and device. */
     public void erasePlayer(String roomId, String playerId) {
         if (isBanned(roomId, playerId)) {
             putEntry(roomId, new RosterEntry(playerId, false, PlayerErasure.ERASED_REASON));
             recordRemoval(roomId, playerId);
+        } else {
+            new GuestStore(store).deleteGuest(roomId, playerId);
         }
         removePlayer(roomId, playerId);
         store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
@@ -108,6 +110,13 @@ public final class RosterStore {
     public boolean hasJoined(String roomId, String playerId) {
         RosterEntry entry = findEntry(roomId, playerId);
         return entry != null && entry.hasJoined();
+    }
+
+    /** Returns whether the player has had a seat, an invitation or a ban since the start of their last erasure. */
+    public boolean hasRecordOf(String roomId, String playerId) {
+        return findEntry(roomId, playerId) != null
+                || store.get(ArchiveKeys.createEvictionKey(roomId, playerId)) != null
+                || store.get(ArchiveKeys.createDepartureKey(roomId, playerId)) != null;
     }
 
     public boolean isBanned(String roomId, String playerId) {

@@ -21,16 +21,20 @@ public record StoreDigest(long checksum, byte[] nextAfterKey) {
     /** Omits the data of deleted rooms, which each replica erases in its own time. */
     public static StoreDigest compute(KeyValueStore store, byte[] afterKey) {
         Archive archive = new Archive(store);
-        List<StoredValue> values = new BackupTransfer(store, archive.getRooms())
-                .readValues(
-                        ArchiveKeys.EXPORTED.startAfter(afterKey),
-                        MAX_RUN_BYTES,
-                        stored -> normalizeValue(archive, stored));
+        List<StoredValue> values = readRun(store, archive, ArchiveKeys.EXPORTED.startAfter(afterKey));
+        if (values.isEmpty()) {
+            values = readRun(store, archive, ArchiveKeys.DIGESTED_UNEXPORTED.startAfter(afterKey));
+        }
         byte[] hash = Sha256.createDigest()
                 .digest(new BinaryWriter().writeList(values).toByteArray());
         return new StoreDigest(
                 ByteBuffer.wrap(hash).getLong(),
                 values.isEmpty() ? new byte[0] : values.getLast().key());
+    }
+
+    private static List<StoredValue> readRun(KeyValueStore store, Archive archive, KeyRange range) {
+        return new BackupTransfer(store, archive.getRooms())
+                .readValues(range, MAX_RUN_BYTES, stored -> normalizeValue(archive, stored));
     }
 
     /** Removes what depends on whether a replica has a write of release 0.1.0 from that release's snapshot or from its log. */

@@ -66,6 +66,11 @@ public final class BinaryReader {
         return (int) value;
     }
 
+    /** Reads the number of the elements that follow, each of which has at least one byte. */
+    public int readLength() {
+        return checkLength(readInt());
+    }
+
     /** Skips the marker of {@link BinaryWriter#writeExtensionMarker} if it is next, and returns whether it was. */
     public boolean skipExtensionMarker() {
         int start = offset;
@@ -99,7 +104,7 @@ public final class BinaryReader {
     }
 
     public byte[] readBytes() {
-        int length = checkLength(readInt());
+        int length = readLength();
         offset += length;
         return Arrays.copyOfRange(bytes, offset - length, offset);
     }
@@ -126,7 +131,7 @@ public final class BinaryReader {
     }
 
     public <T> List<T> readList(Function<BinaryReader, T> readElement) {
-        int count = checkLength(readInt());
+        int count = readLength();
         List<T> elements = new ArrayList<>(count);
         for (int index = 0; index < count; index++) {
             elements.add(readElement.apply(this));

@@ -6,9 +6,20 @@ import java.security.NoSuchAlgorithmException;
 
 /** SHA-256 without the checked exception. */
 public final class Sha256 {
+    /** Never updated. Cloning it takes a fraction of the time of a provider lookup. */
+    private static final MessageDigest PROTOTYPE = findAlgorithm();
+
     private Sha256() {}
 
     public static MessageDigest createDigest() {
+        try {
+            return (MessageDigest) PROTOTYPE.clone();
+        } catch (CloneNotSupportedException exception) {
+            throw new IllegalStateException(exception);
+        }
+    }
+
+    private static MessageDigest findAlgorithm() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {

@@ -18,6 +18,10 @@ final class GatewayQuestion {
     /** Precedes this gateway's first prompt. */
     long firstSentAt = Timeouts.NEVER;
 
+    /** Whether a prompt of the primary's fan-out has left this gateway. */
+    boolean fanOutSent;
+    /** The term of the primary that opened the question, if {@link #fanOutStartedAt} is from that primary; otherwise 0. */
+    long openingTerm;
     /** The collection limit. */
     long cutoffMicros;
 

@@ -24,9 +24,9 @@ final class LivenessReporter {
     /** When the primary's unanswered probe was sent, or {@link Timeouts#NEVER}. */
     private long probedAt = Timeouts.NEVER;
 
-    private int probedQuestion;
-    private int reportedQuestion;
-    private boolean superseded;
+    /** Whether the client may not be using this standby: it has yet to respond, or has joined another main connection since. */
+    private boolean unproven;
+
     private long allowanceMicros;
     private int lastRuling;
     /** The last ping before {@link #lastRuling}. */
@@ -37,6 +37,7 @@ final class LivenessReporter {
         this.prober = prober;
         this.gatewayClock = gatewayClock;
         this.stream = stream;
+        this.unproven = prober.isStandby();
     }
 
     /** Returns the last question whose ruling the connection was sent, or 0. */
@@ -61,12 +62,11 @@ final class LivenessReporter {
             prober.sendPing(true);
         }
         if (probe.superseded()) {
-            superseded = true;
+            unproven = true;
             return;
         }
-        if (probedAt == Timeouts.NEVER || probedQuestion != probe.question()) {
+        if (probedAt == Timeouts.NEVER) {
             probedAt = now;
-            probedQuestion = probe.question();
             allowanceMicros = prober.estimator.getAllowanceMicros(now, settings);
         }
         reported = reported.isTimedOut() ? reported : Liveness.SILENT;
@@ -74,8 +74,8 @@ final class LivenessReporter {
 
     void recordFrame() {
         probedAt = Timeouts.NEVER;
-        superseded = false;
-        report(Liveness.RESPONSIVE);
+        unproven = false;
+        reportLiveness(Liveness.RESPONSIVE);
     }
 
     /** Returns when the connection is to be reported as silent unless a frame arrives, or {@link Timeouts#NEVER}. */
@@ -87,16 +87,18 @@ final class LivenessReporter {
             return Timeouts.NEVER;
         }
         long roundTripMicros = prober.estimator.getBaseRoundTripMicros();
-        return since + Math.max(Timeouts.HEDGE_DELAY_MICROS, roundTripMicros * 5 / 4 + SLOW_LINK_MARGIN_MICROS);
+        return since
+                + prober.getQueueDelayMicros()
+                + Math.max(Timeouts.HEDGE_DELAY_MICROS, roundTripMicros * 5 / 4 + SLOW_LINK_MARGIN_MICROS);
     }
 
     /** Sends a due report, and returns the time of the next check. */
     long checkLiveness(@Nullable PromptDelivery delivery, RoomSettings settings) {
         long drainedAt = gatewayClock.getDrainedAt();
         if (drainedAt > getHedgeTime()) {
-            report(Liveness.SILENT);
+            reportLiveness(Liveness.SILENT);
         }
-        if (probedAt == Timeouts.NEVER || superseded) {
+        if (probedAt == Timeouts.NEVER || unproven) {
             return getHedgeTime();
         }
         long comparedAt = prober.clock.getComparedTime();
@@ -106,8 +108,11 @@ final class LivenessReporter {
         // A disturbance is recorded after the fact, so it can withdraw a timeout.
         boolean alone = prober.clock.isAlone();
         long remainingMicros = computeRemainingMicros(delivery, settings, !alone);
+        if (remainingMicros <= 0 && !reported.isTimedOut() && !prober.clock.isAlarmDecided()) {
+            return drainedAt + MIN_CHECK_INTERVAL_MICROS;
+        }
         Liveness timeout = alone ? Liveness.TIMED_OUT_ALONE : Liveness.TIMED_OUT;
-        report(remainingMicros > 0 ? Liveness.SILENT : timeout);
+        reportLiveness(remainingMicros > 0 ? Liveness.SILENT : timeout);
         return drainedAt
                 + (remainingMicros > 0
                         ? Math.max(remainingMicros, MIN_CHECK_INTERVAL_MICROS)
@@ -129,12 +134,11 @@ final class LivenessReporter {
         return Math.min(Math.max(probeMicros, allowedMicros), settings.maxLinkDelayMicros() - silenceMicros);
     }
 
-    private void report(Liveness liveness) {
-        if (liveness != reported || (liveness.isTimedOut() && reportedQuestion != probedQuestion)) {
+    private void reportLiveness(Liveness liveness) {
+        if (liveness != reported) {
             reported = liveness;
-            reportedQuestion = probedQuestion;
             int confirmedRuling = prober.isAnswered(pingIdBeforeRuling + 1) ? lastRuling : 0;
-            stream.sendMessage(new GatewayMessage.ReportLiveness(handle, liveness, probedQuestion, confirmedRuling));
+            stream.sendMessage(new GatewayMessage.ReportLiveness(handle, liveness, confirmedRuling));
         }
     }
 }

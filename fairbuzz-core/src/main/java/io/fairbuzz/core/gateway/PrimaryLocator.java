@@ -16,11 +16,25 @@ final class PrimaryLocator {
     /** A replica that has not replied for this long is unreachable. */
     private static final long REPLY_TIMEOUT_MICROS = 1_000_000;
 
+    /** No longer than a working primary's batch may be late, so that it prolongs no client's time to notice a partition. */
+    private static final long RECENT_REPLY_MICROS = 500_000;
+
+    /** A search probes at the shortest interval for this long, which covers an election. */
+    private static final long FAST_SEARCH_MICROS = 2_000_000;
+
+    /**
+     * The probe interval of a longer search, and of a replica that has not replied to the last probe. Every gateway of the cluster
+     * may be probing that replica, whose overload may be the reason for the search.
+     */
+    private static final long SLOW_PROBE_INTERVAL_MICROS = 250_000;
+
     private record Reply(long receivedAt, @Nullable String leader) {}
 
     private final ShardNetwork network;
     private final int shard;
     private final Map<String, Reply> replies = new HashMap<>();
+    private final Map<String, Long> unansweredProbeTimes = new HashMap<>();
+    private long searchStartedAt = Timeouts.NEVER;
     private long nextProbeAt = Long.MIN_VALUE;
     private long nextVerificationAt = Long.MIN_VALUE;
     private int verificationCount;
@@ -32,11 +46,21 @@ final class PrimaryLocator {
 
     void probeReplicas(long serviceTime) {
         if (serviceTime >= nextProbeAt) {
-            nextProbeAt = serviceTime + Timeouts.PROBE_INTERVAL_MICROS;
+            searchStartedAt = Math.min(searchStartedAt, serviceTime);
+            boolean isFast = serviceTime - searchStartedAt < FAST_SEARCH_MICROS;
+            nextProbeAt = serviceTime + (isFast ? Timeouts.PROBE_INTERVAL_MICROS : SLOW_PROBE_INTERVAL_MICROS);
+            unansweredProbeTimes.values().removeIf(sentAt -> serviceTime - sentAt >= SLOW_PROBE_INTERVAL_MICROS);
             for (String nodeId : network.getReplicas(shard)) {
-                network.sendPacket(nodeId, shard, new GatewayPacket.Probe());
+                if (unansweredProbeTimes.putIfAbsent(nodeId, serviceTime) == null) {
+                    network.sendPacket(nodeId, shard, new GatewayPacket.Probe());
+                }
             }
         }
+    }
+
+    /** Call when the primary has sent a batch. */
+    void endSearch() {
+        searchStartedAt = Timeouts.NEVER;
     }
 
     /** Probes the other replicas in turn. A primary whose Raft node is blocked, as by a hung disk, keeps its streams alive after it has been deposed. */
@@ -56,6 +80,7 @@ final class PrimaryLocator {
     }
 
     void recordReply(String nodeId, @Nullable String leader, long serviceTime) {
+        unansweredProbeTimes.remove(nodeId);
         replies.put(nodeId, new Reply(serviceTime, leader));
         List<String> replicas = network.getReplicas(shard);
         if (leader != null && replicas.contains(nodeId) && !replicas.contains(leader)) {
@@ -67,8 +92,19 @@ final class PrimaryLocator {
     /** Returns whether a primary may exist out of reach: no majority replies, or a replica follows a node that does not. */
     boolean isCutOff(long serviceTime) {
         replies.values().removeIf(reply -> serviceTime - reply.receivedAt() > REPLY_TIMEOUT_MICROS);
-        return 2 * replies.size() <= network.getReplicas(shard).size()
-                || replies.values().stream()
-                        .anyMatch(reply -> reply.leader() != null && !replies.containsKey(reply.leader()));
+        return lacksReplies(replies);
+    }
+
+    /** Returns whether recent replies show that no primary exists out of reach, as during an election. */
+    boolean reachesEveryLeader(long serviceTime) {
+        Map<String, Reply> recentReplies = new HashMap<>(replies);
+        recentReplies.values().removeIf(reply -> serviceTime - reply.receivedAt() > RECENT_REPLY_MICROS);
+        return !lacksReplies(recentReplies);
+    }
+
+    private boolean lacksReplies(Map<String, Reply> repliesByNode) {
+        return 2 * repliesByNode.size() <= network.getReplicas(shard).size()
+                || repliesByNode.values().stream()
+                        .anyMatch(reply -> reply.leader() != null && !repliesByNode.containsKey(reply.leader()));
     }
 }

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.gateway;
 
+import io.fairbuzz.core.model.Disturbance;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.ProbeEvidence;
 import io.fairbuzz.core.model.RoomSettings;
@@ -65,13 +66,13 @@ final class PromptDelivery {
         return question.cutoffMicros == sentCutoffMicros || question.closed ? Timeouts.NEVER : getHoldEndTime();
     }
 
-    /** The round trip of a resumed connection counts from the opening, so its own prompt does not matter. */
+    /** The round trip of a resumed connection counts from the opening, so its own prompt does not matter. A standby's may count from a late main prompt. */
     private long getHoldEndTime() {
         long holdMicros = question.cutoffHoldMicros == 0
                 ? 0
                 : question.cutoffHoldMicros
                         + DelayFlags.computeExtraHoldMicros(prober.controlPings.getUsualRoundTripMicros());
-        return (kind == Kind.RESUMED ? question.receivedAt : sentLatest) + holdMicros;
+        return (kind == Kind.RESUMED && !prober.isStandby() ? question.receivedAt : sentLatest) + holdMicros;
     }
 
     boolean isAwaited() {
@@ -84,7 +85,7 @@ final class PromptDelivery {
 
     void recordDisplay(long arrivedEarliest, long arrivedLatest) {
         displayed = true;
-        prober.recordProbeReply();
+        prober.recordProbeReply(arrivedEarliest);
         displayedLatest = arrivedLatest;
         if (kind == Kind.SOLE && !wasPromptDelayed()) {
             prober.controlPings.limitRoundTrip(arrivedLatest - sentEarliest);
@@ -96,7 +97,7 @@ final class PromptDelivery {
         windowStartedAt = arrivedEarliest;
         cutoffPingId = 0;
         // Only a lower bound, because the client may have had the prompt earlier on another connection.
-        prober.estimator.addSample(arrivedLatest, arrivedEarliest - sentLatest, Long.MAX_VALUE);
+        prober.addSample(arrivedLatest, arrivedEarliest - sentLatest, Long.MAX_VALUE);
     }
 
     private boolean wasPromptDelayed() {
@@ -169,7 +170,9 @@ final class PromptDelivery {
                         sole && provedUntil > acknowledgedAt ? provedUntil - acknowledgedAt : Durations.UNKNOWN),
                 // A hedge is no rejoin, but follows a disturbance of the player's main connection.
                 kind == Kind.RESUMED && !prober.isStandby(),
-                clock.hasStoppedSince(sentEarliest) || pathUnproved || prober.isStandby(),
+                Disturbance.NODE_DISTURBED.toMask(clock.hasStoppedSince(sentEarliest))
+                        | Disturbance.LINK_UNCONFIRMED.toMask(pathUnproved)
+                        | Disturbance.STANDBY_USED.toMask(prober.isStandby()),
                 sentEarliest - question.firstSentAt,
                 question.getFanOutDelayMicros(sentEarliest),
                 question.wasStalled());

@@ -23,18 +23,18 @@ final class FeedReader {
         this.archive = archive;
     }
 
-    HostReply readPage(HostRequest.GetFeed request, long feedLength, List<FeedGap> gaps) {
+    HostReply readPage(HostRequest.GetFeed request, long lastPosition, long archivedPosition, List<FeedGap> gaps) {
         List<ListedEvent> events = new ArrayList<>();
         long remainingCount = (long) request.limit() + MAX_SKIPPED_COUNT;
         long position = request.after();
-        while (position < feedLength && events.size() < request.limit() && remainingCount-- > 0) {
+        while (position < lastPosition && events.size() < request.limit() && remainingCount-- > 0) {
             position = FeedGap.getNextPosition(gaps, position);
             ListedEvent event = readEvent(position);
             if (!request.rulingsOnly() || (event.item().type() == FeedItem.Type.RULING && event.ruling() != null)) {
                 events.add(event);
             }
         }
-        return new HostReply.FeedPage(events, position, position > request.after());
+        return new HostReply.FeedPage(events, position, position > request.after(), archivedPosition);
     }
 
     private ListedEvent readEvent(long position) {

@@ -23,6 +23,7 @@ public final class HostQueries {
     private final Archive archive;
     private final boolean readOnly;
     private final ListQueries lists;
+    private final ShowQueries shows;
 
     /** Creates an instance that knows the age of no question. */
     public HostQueries(ShardState state, boolean readOnly) {
@@ -40,6 +41,7 @@ public final class HostQueries {
         this.archive = state.getArchive();
         this.readOnly = readOnly;
         this.lists = new ListQueries(state, readOnly, questionAges);
+        this.shows = new ShowQueries(state, lists, this::createNotFound);
     }
 
     /** Returns the page if the ruling is stored. Any thread may call this. */
@@ -75,6 +77,16 @@ public final class HostQueries {
             case HostRequest.GetRuling read -> readRuling(read);
             case HostRequest.GetAnswer read ->
                 new QueryStep.Done(readAnswer(read.roomId(), read.question(), read.playerId()));
+            case HostRequest.GetMessage read ->
+                startRoomQuery(
+                        read.roomId(),
+                        room -> new QueryStep.Done(
+                                new HostReply.Message(archive.getRooms().readMessage(room.getId()))));
+            case HostRequest.GetJoinCode read ->
+                startRoomQuery(
+                        read.roomId(), room -> new QueryStep.Done(new JoinQueries(state).readCode(room.getId())));
+            case HostRequest.FindAdmission find ->
+                new QueryStep.Done(new JoinQueries(state).findAdmission(find.code(), find.deviceHash()));
             case HostRequest.GetFeed read -> readFeed(read);
             case HostRequest.GetQuestion read -> withRoom(read.roomId(), room -> readQuestion(room, read.question()));
             case HostRequest.ListRooms list -> lists.listRooms(list);
@@ -83,6 +95,18 @@ public final class HostQueries {
                 withRoom(list.roomId(), room -> lists.listQuestions(room, list.afterQuestion(), list.limit()));
             case HostRequest.ListAnswers list -> withRoom(list.roomId(), room -> listAnswers(room, list));
             case HostRequest.GetWithheldRulings read -> new QueryStep.Done(listWithheldRulings(state, read));
+            case HostRequest.GetShow read ->
+                startRoomQuery(read.showId(), root -> new QueryStep.Done(shows.readShow(root)));
+            case HostRequest.GetShowQuestion read ->
+                startRoomQuery(read.showId(), root -> new QueryStep.Done(shows.readQuestion(root, read.question())));
+            case HostRequest.ListShows list -> shows.listShows(list);
+            case HostRequest.ReadShowRanking read -> shows.readRanking(read);
+            case HostRequest.FindShowAnswer find -> shows.findAnswer(find);
+            case HostRequest.ListShowLeaders list -> shows.listLeaders(list);
+            case HostRequest.ListShowAwards list -> shows.listAwards(list);
+            case HostRequest.ListShowLateWinners list -> shows.listLateWinners(list.part());
+            case HostRequest.FindReadOnlyRooms find -> new QueryStep.Done(shows.findReadOnlyRooms(find));
+            case HostRequest.FindPlayerRooms find -> shows.findPlayerRooms(find);
             case HostRequest.GetRestoreState _ -> new QueryStep.Done(HostReply.RestoreState.load(archive.getRestore()));
             case HostRequest.FindRoomClaim find ->
                 new QueryStep.Done(new HostReply.FoundClaim(archive.getRooms().findClaim(find.keyHash())));
@@ -166,7 +190,7 @@ public final class HostQueries {
     }
 
     private QueryStep readFeed(HostRequest.GetFeed request) {
-        long feedLength = state.getRulingCount();
+        long feedLength = state.getFeedLength();
         List<FeedGap> gaps =
                 readOnly || state.getEpoch() > 0 ? archive.getRestore().listGaps() : List.of();
         FeedGap gap = FeedGap.findGap(gaps, request.after(), feedLength);
@@ -177,9 +201,11 @@ public final class HostQueries {
             return new QueryStep.Done(new HostReply.Failure(
                     readOnly ? HostReply.Reason.NOT_IN_BACKUP : HostReply.Reason.CURSOR_OUT_OF_RANGE));
         }
-        Supplier<QueryStep> read =
-                () -> new QueryStep.Done(new FeedReader(archive).readPage(request, feedLength, gaps));
-        return request.after() == feedLength ? read.get() : new QueryStep.ReadArchive(read);
+        long archivedPosition = archive.getJournal().getArchivedPosition();
+        long lastPosition = request.archivedOnly() ? archivedPosition : feedLength;
+        Supplier<QueryStep> read = () ->
+                new QueryStep.Done(new FeedReader(archive).readPage(request, lastPosition, archivedPosition, gaps));
+        return request.after() >= lastPosition ? read.get() : new QueryStep.ReadArchive(read);
     }
 
     /** For any thread. The header is read first, because a deletion removes it after it stores the tombstone. */

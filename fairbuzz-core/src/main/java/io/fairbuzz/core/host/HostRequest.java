@@ -1,16 +1,29 @@
 package io.fairbuzz.core.host;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fairbuzz.core.archive.Guest;
+import io.fairbuzz.core.archive.JoinCode;
 import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.RosterPage;
+import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.Allowlist;
+import io.fairbuzz.core.model.AnswerKey;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.Regrade;
+import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.ShowDefinition;
+import io.fairbuzz.core.model.ShowLink;
+import io.fairbuzz.core.model.ShowPart;
+import io.fairbuzz.core.show.PartRequest;
+import io.fairbuzz.core.standings.ScoredQuestion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +48,11 @@ public sealed interface HostRequest extends Encodable {
         return this instanceof OpenQuestion opening ? List.of(opening) : List.of();
     }
 
+    /** Returns this request with the ID of its API key, if its effect stores one. That needs protocol version 5. */
+    default HostRequest withActor(@Nullable String actor) {
+        return this;
+    }
+
     /** Returns the command inside a {@link Fenced}, and otherwise this request. */
     default HostRequest unwrapCommand() {
         return this instanceof Fenced fenced ? fenced.command() : this;
@@ -46,7 +64,9 @@ public sealed interface HostRequest extends Encodable {
             case GetRuling ruling ->
                 new GetRuling(ruling.roomId(), ruling.question(), ruling.offset(), ruling.limit(), millis);
             case GetWithheldRulings withheld -> new GetWithheldRulings(withheld.question(), millis);
-            case GetFeed feed -> new GetFeed(feed.after(), feed.limit(), millis, feed.rulingsOnly());
+            case GetShowQuestion read -> new GetShowQuestion(read.showId(), read.question(), millis);
+            case GetFeed feed ->
+                new GetFeed(feed.after(), feed.limit(), millis, feed.rulingsOnly(), feed.archivedOnly());
             default -> this;
         };
     }
@@ -108,6 +128,11 @@ public sealed interface HostRequest extends Encodable {
         }
 
         @Override
+        public int getProtocolVersion() {
+            return RoomIds.getProtocolVersion(roomId);
+        }
+
+        @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(1).writeString(roomId).writeValue(settings).writeValue(metadata);
         }
@@ -122,14 +147,24 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** {@code after} is the last position already read. Answered with {@link HostReply.FeedPage}. */
-    record GetFeed(long after, int limit, int waitMillis, boolean rulingsOnly) implements HostRequest {
+    record GetFeed(long after, int limit, int waitMillis, boolean rulingsOnly, boolean archivedOnly)
+            implements HostRequest {
+        public GetFeed(long after, int limit, int waitMillis, boolean rulingsOnly) {
+            this(after, limit, waitMillis, rulingsOnly, false);
+        }
+
         public GetFeed(long after, int limit, int waitMillis) {
             this(after, limit, waitMillis, true);
         }
 
         @Override
+        public int getProtocolVersion() {
+            return archivedOnly ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
+        }
+
+        @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(7)
+            writer.writeByte(archivedOnly ? 193 : 7)
                     .writeNumber(after)
                     .writeNumber(limit)
                     .writeNumber(waitMillis)
@@ -139,6 +174,11 @@ public sealed interface HostRequest extends Encodable {
 
     /** Answered with {@link HostReply.Claimed}, which holds the first claim of {@code keyHash}. */
     record ClaimRoomId(String keyHash, RoomClaim claim) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return RoomIds.getProtocolVersion(claim.roomId());
+        }
+
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(10).writeString(keyHash).writeValue(claim);
@@ -238,11 +278,56 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Disqualifies {@code playerId}, or voids the question if that is null. Answered with {@link HostReply.Judged}. */
-    record Judge(String roomId, int question, @Nullable String playerId, String reason) implements HostRequest {
+    /** A request of protocol version 4 that has a second tag, with which it starts with the ID of the API key that caused it. */
+    sealed interface Attributed extends HostRequest {
+        @Nullable
+        String actor();
+
+        @Override
+        default int getProtocolVersion() {
+            return actor() == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+        }
+
+        default BinaryWriter writeTag(BinaryWriter writer, int plainTag, int attributedTag) {
+            return actor() == null
+                    ? writer.writeByte(plainTag)
+                    : writer.writeByte(attributedTag).writeString(actor());
+        }
+    }
+
+    /** Disqualifies {@code playerId}, applies {@code regrade}, or voids the question if both are null. Answered with {@link HostReply.Judged}. */
+    record Judge(
+            String roomId,
+            int question,
+            @Nullable String playerId,
+            String reason,
+            @Nullable String actor,
+            @Nullable Regrade regrade)
+            implements Attributed {
+        public Judge(String roomId, int question, @Nullable String playerId, String reason) {
+            this(roomId, question, playerId, reason, null, null);
+        }
+
+        public Judge withRegrade(@Nullable Regrade newRegrade) {
+            return new Judge(roomId, question, playerId, reason, actor, newRegrade);
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return regrade == null ? Attributed.super.getProtocolVersion() : NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public Judge withActor(@Nullable String newActor) {
+            return new Judge(roomId, question, playerId, reason, newActor, regrade);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(12)
+            if (regrade != null) {
+                writer.writeByte(222).writeValue(regrade);
+            }
+            writeTag(writer, 12, 245)
                     .writeString(roomId)
                     .writeNumber(question)
                     .writeString(playerId)
@@ -267,18 +352,36 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.Created}. */
-    record CloseRoom(String roomId) implements HostRequest {
+    record CloseRoom(String roomId, @Nullable String actor) implements Attributed {
+        public CloseRoom(String roomId) {
+            this(roomId, null);
+        }
+
+        @Override
+        public CloseRoom withActor(@Nullable String newActor) {
+            return new CloseRoom(roomId, newActor);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(15).writeString(roomId);
+            writeTag(writer, 15, 246).writeString(roomId);
         }
     }
 
     /** Closes the room first. Answered with {@link HostReply.Created}. */
-    record DeleteRoom(String roomId) implements HostRequest {
+    record DeleteRoom(String roomId, @Nullable String actor) implements Attributed {
+        public DeleteRoom(String roomId) {
+            this(roomId, null);
+        }
+
+        @Override
+        public DeleteRoom withActor(@Nullable String newActor) {
+            return new DeleteRoom(roomId, newActor);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(16).writeString(roomId);
+            writeTag(writer, 16, 247).writeString(roomId);
         }
     }
 
@@ -377,7 +480,39 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Reads the stored values after the hex key {@code afterKey}, on the replica that holds the checkpoint. Answered with {@link HostReply.Values}. */
+    /**
+     * Opens a checkpoint of the values that the log entries after {@code afterIndex} have changed, and closes the checkpoint
+     * {@code replacedCheckpointId} if the primary holds it. Answered with {@link HostReply.Changes}.
+     */
+    record OpenChanges(long afterIndex, long replacedCheckpointId) implements HostRequest {
+        /** The {@code afterIndex} of a whole copy. */
+        public static final long ALL_VALUES = -1;
+
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(191).writeNumber(afterIndex).writeNumber(replacedCheckpointId);
+        }
+    }
+
+    /** Logs that a continuous backup holds the feed up to {@code position}, or with -1 that it has ended. */
+    record MarkArchived(long position) implements HostRequest {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(192).writeNumber(position);
+        }
+    }
+
+    /** Reads the stored values after the hex key {@code afterKey}, on the replica that holds the checkpoint. Answered with {@link HostReply.Values} or {@link HostReply.ChangedValues}. */
     record ExportCheckpoint(long checkpointId, String afterKey) implements HostRequest {
         @Override
         public void write(BinaryWriter writer) {
@@ -426,7 +561,70 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Requires at least one room. Answered with {@link HostReply.Replies}, which has a {@link HostReply.Created} or a failure for each. */
-    record AnnounceMedia(List<String> roomIds, List<String> urls) implements HostRequest {
+    sealed interface Announce extends HostRequest {
+        List<String> roomIds();
+
+        Announce withRooms(List<String> newRoomIds);
+    }
+
+    record SendMessage(List<String> roomIds, String json) implements Announce, SinceVersion5 {
+        @Override
+        public Announce withRooms(List<String> newRoomIds) {
+            return new SendMessage(newRoomIds, json);
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(235).writeStrings(roomIds).writeString(json);
+        }
+    }
+
+    /** Answered with {@link HostReply.Message}. */
+    record GetMessage(String roomId) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(238).writeString(roomId);
+        }
+    }
+
+    /** Answered with {@link HostReply.JoinCodeState}, or with {@link HostReply.Created} if {@code code} is null, which deletes it. */
+    record SetJoinCode(String roomId, @Nullable JoinCode code) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(236).writeString(roomId).writeOptional(code);
+        }
+    }
+
+    /** Answered with {@link HostReply.JoinCodeState}. */
+    record GetJoinCode(String roomId) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(239).writeString(roomId);
+        }
+    }
+
+    /** Answered with {@link HostReply.Admission}. */
+    record FindAdmission(String code, String deviceHash) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(240).writeString(code).writeHex(deviceHash);
+        }
+    }
+
+    /** Idempotent for one device. Answered with a {@link HostReply.Admission} that has a player. */
+    record AddGuest(String roomId, String code, Guest guest) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(237).writeString(roomId).writeString(code).writeValue(guest);
+        }
+    }
+
+    record AnnounceMedia(List<String> roomIds, List<String> urls) implements Announce {
+        @Override
+        public Announce withRooms(List<String> newRoomIds) {
+            return new AnnounceMedia(newRoomIds, urls);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(70).writeStrings(roomIds).writeStrings(urls);
@@ -464,6 +662,200 @@ public sealed interface HostRequest extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(211).writeString(roomId).writeNumber(question);
+        }
+    }
+
+    /** A request that protocol version 5 introduced. */
+    sealed interface SinceVersion5 extends HostRequest {
+        @Override
+        default int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+    }
+
+    /** Publishes the ruling of a room or show. Idempotent. Answered with {@link HostReply.Created}. */
+    record ReleaseRuling(String roomId, int question) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(160).writeString(roomId).writeNumber(question);
+        }
+    }
+
+    /** Creates the root, but no partition. Idempotent. Answered with {@link HostReply.Created}. */
+    record CreateShow(ShowDefinition show, RoomMetadata metadata) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(161).writeValue(show).writeValue(metadata);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowState}. */
+    record GetShow(String showId) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(162).writeString(showId);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowList}. */
+    record ListShows(String afterShowId, int limit) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(163).writeString(afterShowId).writeNumber(limit);
+        }
+    }
+
+    /** {@code settings} must have a {@link ShowLink}, which names the question. Idempotent. Answered with {@link HostReply.Created}. */
+    record ScheduleShowQuestion(QuestionSettings settings) implements SinceVersion5 {
+        public ShowLink getLink() {
+            return requireNonNull(settings.getShowLink());
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(164).writeValue(settings);
+        }
+    }
+
+    /** Removes the show's last question, unless it has opened. Answered with {@link HostReply.Created}. */
+    record CancelShowQuestion(String showId, int question) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(165).writeString(showId).writeNumber(question);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowQuestion}, once it has a ruling or after {@code waitMillis}. */
+    record GetShowQuestion(String showId, int question, int waitMillis) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(166).writeString(showId).writeNumber(question).writeNumber(waitMillis);
+        }
+    }
+
+    /** Answered with {@link HostReply.Judged}, or with {@link HostReply.FencingTokenStale} if another judgement has taken the sequence number. */
+    record DisqualifyInShow(String showId, int question, StoredJudgement judgement) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(167).writeString(showId).writeNumber(question).writeValue(judgement);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowEntries}: the part's entries with the positions from {@code offset + 1} to {@code offset + limit}. */
+    record ReadShowRanking(ShowPart part, int offset, int limit, int partCount) implements SinceVersion5 {
+        public ReadShowRanking(ShowPart part, int offset, int limit) {
+            this(part, offset, limit, 1);
+        }
+
+        /** The replies of all {@code partCount} parts add up to one page, so each is charged an equal share of it. */
+        int estimateEntryCount() {
+            return Math.ceilDiv(limit, partCount);
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(168)
+                    .writeValue(part)
+                    .writeNumber(offset)
+                    .writeNumber(limit)
+                    .writeNumber(partCount);
+        }
+    }
+
+    /**
+     * A part's reminder that a room awaits the release of a verdict. {@code revision} is that of the room's verdict, or -1. Answered with
+     * {@link HostReply.Created} if the root has the question.
+     */
+    record RequestShowVerdict(String showId, int question, int revision) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(172).writeString(showId).writeNumber(question).writeNumber(revision);
+        }
+    }
+
+    /** Precedes the deletion of one of the show's rooms. Answered with {@link HostReply.Created} if the show is closed. */
+    record RequireClosedShow(String showId) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(173).writeString(showId);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowAnswer}. */
+    record FindShowAnswer(ShowPart part, String playerId) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(169).writeValue(part).writeString(playerId);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowLeaders}. Unless it is null, {@code key} decides which answers are correct. */
+    record ListShowLeaders(
+            ShowPart part,
+            List<String> disqualified,
+            @Nullable AnswerKey key) implements SinceVersion5 {
+        public ListShowLeaders(ShowPart part, List<String> disqualified) {
+            this(part, disqualified, null);
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(170).writeValue(part).writeStrings(disqualified).writeOptional(key);
+        }
+    }
+
+    /**
+     * Answered with {@link HostReply.RoomIdList}: those of {@code roomIds}, which share a shard, in which the player has had a seat, an
+     * invitation or a ban since their last finished erasure.
+     */
+    record FindPlayerRooms(List<String> roomIds, String playerId) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(178).writeStrings(roomIds).writeString(playerId);
+        }
+    }
+
+    /** Selects the unclosed rooms that a recovery has made read-only, or has lost. Answered with {@link HostReply.RoomIdList}. */
+    record FindReadOnlyRooms(List<String> roomIds) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(194).writeStrings(roomIds);
+        }
+    }
+
+    /** Answered with {@link HostReply.ShowLateWinners}. */
+    record ListShowLateWinners(ShowPart part) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(171).writeValue(part);
+        }
+    }
+
+    /** Answered with {@link HostReply.StandingList}: {@code limit} entries from {@code offset}, and those of {@code playerIds}. {@code roomId} may be a show's ID. */
+    record GetStandings(String roomId, int offset, int limit, List<String> playerIds) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(220)
+                    .writeString(roomId)
+                    .writeNumber(offset)
+                    .writeNumber(limit)
+                    .writeStrings(playerIds);
+        }
+    }
+
+    /** From a show's root. Answered with {@link HostReply.AwardList}. */
+    record ListShowAwards(ShowPart part, ScoredQuestion question) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(221).writeValue(part).writeValue(question);
+        }
+    }
+
+    /** From a show's coordinator or ranker. Answered with {@link HostReply.PartResponse}. */
+    record CallPart(PartRequest request) implements SinceVersion5 {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(190).writeValue(request);
         }
     }
 
@@ -508,12 +900,72 @@ public sealed interface HostRequest extends Encodable {
             case 61 -> new ErasePlayer(reader.readString(), reader.readString());
             case 70 ->
                 new AnnounceMedia(reader.readList(BinaryReader::readString), reader.readList(BinaryReader::readString));
+            case 235 -> new SendMessage(reader.readList(BinaryReader::readString), reader.readString());
+            case 236 -> new SetJoinCode(reader.readString(), reader.readOptional(JoinCode::read));
+            case 237 -> new AddGuest(reader.readString(), reader.readString(), Guest.read(reader));
+            case 238 -> new GetMessage(reader.readString());
+            case 239 -> new GetJoinCode(reader.readString());
+            case 240 -> new FindAdmission(reader.readString(), reader.readHex());
             case 71 -> new GetMedia(reader.readString());
             case 150 -> new PrepareOpenings(reader.readList(QuestionId::read), QuestionSettings.read(reader));
             case 151 -> new GetWithheldRulings(reader.readOptional(QuestionId::read), reader.readInt());
             case 152 -> OpenQuestions.read(reader, true).withReveal(RevealTime.read(reader));
+            case 160 -> new ReleaseRuling(reader.readString(), reader.readInt());
+            case 161 -> new CreateShow(ShowDefinition.read(reader), RoomMetadata.read(reader));
+            case 162 -> new GetShow(reader.readString());
+            case 163 -> new ListShows(reader.readString(), reader.readInt());
+            case 164 -> new ScheduleShowQuestion(QuestionSettings.read(reader));
+            case 165 -> new CancelShowQuestion(reader.readString(), reader.readInt());
+            case 166 -> new GetShowQuestion(reader.readString(), reader.readInt(), reader.readInt());
+            case 167 -> new DisqualifyInShow(reader.readString(), reader.readInt(), StoredJudgement.read(reader));
+            case 168 ->
+                new ReadShowRanking(ShowPart.read(reader), reader.readInt(), reader.readInt(), reader.readInt());
+            case 169 -> new FindShowAnswer(ShowPart.read(reader), reader.readString());
+            case 170 ->
+                new ListShowLeaders(
+                        ShowPart.read(reader),
+                        reader.readList(BinaryReader::readString),
+                        reader.readOptional(AnswerKey::read));
+            case 220 ->
+                new GetStandings(
+                        reader.readString(),
+                        reader.readInt(),
+                        reader.readInt(),
+                        reader.readList(BinaryReader::readString));
+            case 221 -> new ListShowAwards(ShowPart.read(reader), ScoredQuestion.read(reader));
+            case 172 -> new RequestShowVerdict(reader.readString(), reader.readInt(), reader.readInt());
+            case 173 -> new RequireClosedShow(reader.readString());
+            case 171 -> new ListShowLateWinners(ShowPart.read(reader));
+            case 178 -> new FindPlayerRooms(reader.readList(BinaryReader::readString), reader.readString());
+            case 190 -> new CallPart(PartRequest.read(reader));
+            case 191 -> new OpenChanges(reader.readLong(), reader.readLong());
+            case 192 -> new MarkArchived(reader.readLong());
+            case 193 -> new GetFeed(reader.readLong(), reader.readInt(), reader.readInt(), reader.readBoolean(), true);
+            case 194 -> new FindReadOnlyRooms(reader.readList(BinaryReader::readString));
             case 210 -> new CloseQuestion(reader.readString(), reader.readInt());
             case 211 -> new ListAwaitedPlayers(reader.readString(), reader.readInt());
+            case 222 -> {
+                Regrade regrade = Regrade.read(reader);
+                yield ((Judge) read(reader)).withRegrade(regrade);
+            }
+            case 245 -> {
+                String actor = reader.readString();
+                yield new Judge(
+                        reader.readString(),
+                        reader.readInt(),
+                        reader.readOptionalString(),
+                        reader.readString(),
+                        actor,
+                        null);
+            }
+            case 246 -> {
+                String actor = reader.readString();
+                yield new CloseRoom(reader.readString(), actor);
+            }
+            case 247 -> {
+                String actor = reader.readString();
+                yield new DeleteRoom(reader.readString(), actor);
+            }
             default -> throw reader.createTagError(HostRequest.class);
         };
     }

@@ -6,6 +6,8 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RosterEntry;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.grading.Grader;
+import io.fairbuzz.core.log.CurrentGrading;
 import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
@@ -92,9 +94,11 @@ final class ListQueries {
 
     QueryStep listAnswers(RulingHeader header, HostRequest.ListAnswers request) {
         return readRoomData(request.roomId(), () -> {
+            Grader grader = CurrentGrading.findGrader(archive, header);
             List<ListedAnswer> answers = archive.readResults(header, request.offset(), request.limit()).stream()
                     .map(result -> new ListedAnswer(
-                            result, archive.findLateAnswer(request.roomId(), request.question(), result.playerId())))
+                            grader == null ? result : grader.gradeResult(result),
+                            archive.findLateAnswer(request.roomId(), request.question(), result.playerId())))
                     .toList();
             return new QueryStep.Done(new HostReply.AnswerList(
                     answers, header.evidence(), request.offset() + answers.size() < header.resultCount()));
@@ -111,7 +115,7 @@ final class ListQueries {
         });
     }
 
-    private ListedQuestion readRuledQuestion(String roomId, int number) {
+    ListedQuestion readRuledQuestion(String roomId, int number) {
         RulingHeader header = requireNonNull(archive.findRuling(roomId, number));
         return new ListedQuestion(
                 number,
@@ -127,7 +131,8 @@ final class ListQueries {
         return (header != null && header.wasInterrupted()) || state.mayLackRecords(roomId);
     }
 
-    private @Nullable ListedQuestion describeOpenQuestion(Room room) {
+    @Nullable
+    ListedQuestion describeOpenQuestion(Room room) {
         Question open = room.getOpenQuestion();
         return open == null
                 ? null

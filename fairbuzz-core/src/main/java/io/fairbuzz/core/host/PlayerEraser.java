@@ -6,7 +6,6 @@ import io.fairbuzz.core.archive.PlayerErasure;
 import io.fairbuzz.core.archive.PlayerErasureStore;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogRecord;
-import io.fairbuzz.core.log.Question;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import java.util.ArrayDeque;
@@ -87,10 +86,10 @@ final class PlayerEraser {
             HostRequest.ErasePlayer request, @Nullable String writeId, Consumer<HostReply> reply, int checkCount) {
         primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> {
             Room room = state.findRoom(request.roomId());
-            Question open = room == null ? null : room.getOpenQuestion();
+
             if (room == null) {
                 reply.accept(explainMissingRoom.apply(request.roomId()));
-            } else if (open != null && open.mentionsPlayer(request.playerId())) {
+            } else if (state.isInUndecidedQuestion(room, request.playerId())) {
                 reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
             } else if (!primary.hasPendingRecord(record -> mayAddToQuestion(record, room, request.playerId()))) {
                 startErasure(request, writeId, reply);

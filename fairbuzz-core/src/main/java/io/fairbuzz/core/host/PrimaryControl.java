@@ -15,6 +15,9 @@ public interface PrimaryControl {
     /** Returns whether a proposed record that is not applied yet matches {@code filter}. */
     boolean hasPendingRecord(Predicate<LogRecord> filter);
 
+    /** Sends a command to the primary of {@code shard}. Any loss or timeout gives a failure as the reply. */
+    void sendRequest(int shard, HostRequest request, Consumer<HostReply> onReply);
+
     /** Returns the protocol version that every member reads. */
     int getProtocolVersion();
 
@@ -38,8 +41,11 @@ public interface PrimaryControl {
     /** Removes a bounded number of the players and spectators of a closed room, and returns whether any remain. */
     boolean removeSomeMembers(String roomId);
 
-    /** Sends the committed media announcement to the room's connections. */
-    void announceMedia(String roomId);
+    /** Runs {@code action} once the room's connections have been sent their current standings, or after a timeout. */
+    void runAfterStandings(String roomId, Runnable action);
+
+    /** Sends the committed media list and message to the room's connections, if they have changed. */
+    void sendAnnouncements(String roomId);
 
     MediaProgress getMediaProgress(String roomId);
 

@@ -5,6 +5,7 @@ import static io.fairbuzz.core.host.RequestDescriptor.RestoreRule.Fixed.ALWAYS;
 import static io.fairbuzz.core.host.RequestDescriptor.RestoreRule.Fixed.IMPORT;
 import static io.fairbuzz.core.host.RequestDescriptor.RestoreRule.Fixed.NEVER;
 
+import io.fairbuzz.core.show.PartRequest;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ public record RequestDescriptor(
     public static RequestDescriptor of(HostRequest request) {
         return switch (request) {
             case HostRequest.GetRoom read -> createRead(read.roomId(), Cost.SMALL, 0);
+            case HostRequest.GetMessage read -> createRead(read.roomId(), Cost.SMALL, 0);
+            case HostRequest.GetJoinCode read -> createRead(read.roomId(), Cost.SMALL, 0);
+            case HostRequest.FindAdmission _ -> createRead(null, Cost.SMALL, 0);
             case HostRequest.GetAnswer read -> createRead(read.roomId(), Cost.SMALL, 0);
             case HostRequest.FindRoomClaim _, HostRequest.GetWithheldRulings _, HostRequest.CreateCheckpoint _ ->
                 createRead(null, Cost.SMALL, 0);
@@ -88,6 +92,16 @@ public record RequestDescriptor(
             case HostRequest.ListAnswers list -> createRead(list.roomId(), Cost.LIST, list.limit() * LARGE_ITEM_WEIGHT);
             case HostRequest.ExportCheckpoint _ -> createRead(null, Cost.LIST, BACKUP_PAGE_WEIGHT);
 
+            case HostRequest.GetShow read -> createRead(read.showId(), Cost.BODIES, 0);
+            case HostRequest.GetShowQuestion read -> createRead(read.showId(), Cost.BODIES, 0);
+            case HostRequest.ListShows list -> createRead(null, Cost.LIST, list.limit());
+            case HostRequest.ReadShowRanking read -> createRead(null, Cost.LIST, read.estimateEntryCount());
+            case HostRequest.ListShowAwards _ -> createRead(null, Cost.BODIES, 0);
+            case HostRequest.FindShowAnswer _,
+                    HostRequest.ListShowLeaders _,
+                    HostRequest.ListShowLateWinners _,
+                    HostRequest.FindReadOnlyRooms _,
+                    HostRequest.FindPlayerRooms _ -> createRead(null, Cost.SMALL, 0);
             case HostRequest.Fenced fenced -> of(fenced.command());
             case HostRequest.GetFencingToken _,
                     HostRequest.ClaimRoomId _,
@@ -95,12 +109,31 @@ public record RequestDescriptor(
                     HostRequest.PrepareOpenings _ -> createCommand(null, NEVER);
             case HostRequest.AppendEmptyEntry _ -> createCommand(null, ALWAYS);
             case HostRequest.ImportPage _ -> createCommand(null, IMPORT).withCost(Cost.UPLOAD, 0);
+            case HostRequest.OpenChanges _, HostRequest.MarkArchived _ -> createCommand(null, AFTER_IMPORT);
             case HostRequest.MergeRoster _ -> createCommand(null, AFTER_IMPORT);
+            case HostRequest.GetStandings read ->
+                createCommand(read.roomId(), AFTER_IMPORT)
+                        .withCost(Cost.LIST, read.limit() + read.playerIds().size());
             case HostRequest.GetMedia read -> createCommand(read.roomId(), AFTER_IMPORT);
             case HostRequest.ListAwaitedPlayers list ->
                 createCommand(list.roomId(), new RestoreRule.IfInBackup(list.question()));
             // A restored shard serves the retry of a creation, which has no effect.
             case HostRequest.CreateRoom create -> createCommand(create.roomId(), new RestoreRule.IfInBackup(0));
+            case HostRequest.CallPart call ->
+                createCommand(null, call.request() instanceof PartRequest.ApplyVerdict ? AFTER_IMPORT : NEVER);
+            case HostRequest.CreateShow create -> createCommand(create.show().showId(), new RestoreRule.IfInBackup(0));
+            case HostRequest.ScheduleShowQuestion schedule ->
+                createCommand(schedule.getLink().showId(), NEVER)
+                        .withTarget("#" + schedule.getLink().question(), true);
+            case HostRequest.RequestShowVerdict read ->
+                createCommand(read.showId(), new RestoreRule.IfInBackup(read.question()));
+            case HostRequest.RequireClosedShow read -> createCommand(read.showId(), AFTER_IMPORT);
+            case HostRequest.CancelShowQuestion cancel ->
+                createCommand(cancel.showId(), NEVER).withTarget("#" + cancel.question(), true);
+            case HostRequest.ReleaseRuling release ->
+                createCommand(release.roomId(), new RestoreRule.IfInBackup(release.question()));
+            case HostRequest.DisqualifyInShow judge ->
+                createCommand(judge.showId(), new RestoreRule.IfInBackup(judge.question()));
             case HostRequest.CloseRoom close ->
                 createCommand(close.roomId(), AFTER_IMPORT).withTarget("", true);
             case HostRequest.DeleteRoom delete ->
@@ -127,11 +160,11 @@ public record RequestDescriptor(
                         .withAccesses(() -> reserve.invitedPlayerIds().stream()
                                 .map(playerId -> new Access(reserve.roomId() + "/" + playerId, false))
                                 .toList());
-            case HostRequest.AnnounceMedia media ->
-                createCommand(null, NEVER)
-                        .withAccesses(() -> media.roomIds().stream()
-                                .map(id -> new Access(id + "#media", true))
-                                .toList());
+            case HostRequest.SetJoinCode set ->
+                createCommand(set.roomId(), NEVER).withTarget("#join-code", true);
+            case HostRequest.AddGuest add -> createCommand(add.roomId(), NEVER);
+            case HostRequest.AnnounceMedia media -> createAnnouncement(media, "#media");
+            case HostRequest.SendMessage message -> createAnnouncement(message, "#message");
         };
     }
 
@@ -141,6 +174,13 @@ public record RequestDescriptor(
 
     private static RequestDescriptor createCommand(@Nullable String roomId, RestoreRule rule) {
         return new RequestDescriptor(true, roomId, Cost.SMALL, 0, rule, List::of);
+    }
+
+    private static RequestDescriptor createAnnouncement(HostRequest.Announce request, String targetSuffix) {
+        return createCommand(null, NEVER)
+                .withAccesses(() -> request.roomIds().stream()
+                        .map(roomId -> new Access(roomId + targetSuffix, true))
+                        .toList());
     }
 
     private RequestDescriptor withRule(RestoreRule rule) {

@@ -14,6 +14,7 @@ import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class RoomCommands {
     private final PrimaryControl primary;
     private final boolean restored;
     private final PlayerEraser playerEraser;
+    private final ShowLifecycle shows;
+    private final JoinCommands joins;
 
     /** Tokens issued for each room in this term, least recently used first. A lost count only affects load balance. */
     private final LinkedHashMap<String, Long> tokenCounts = new LinkedHashMap<>();
@@ -44,6 +47,8 @@ public final class RoomCommands {
         this.archive = state.getArchive();
         this.primary = primary;
         this.restored = readOnly;
+        this.shows = new ShowLifecycle(archive.getShows(), primary);
+        this.joins = new JoinCommands(state, primary, this::omitIfDeleted, this::explainRejection);
         this.playerEraser = new PlayerEraser(
                 state, primary, this::explainRejection, (roomId, playerId) -> evictMember(roomId, playerId, false));
         this.nextRetentionTickAt = now + RETENTION_TICK_MICROS;
@@ -73,12 +78,17 @@ public final class RoomCommands {
             case HostRequest.ImportPage next ->
                 primary.commitRecord(
                         new LogRecord.ImportPage(
-                                archive.getRestore().raiseResumePosition(next.page(), state.getRulingCount())),
+                                archive.getRestore().raiseResumePosition(next.page(), state.getFeedLength())),
                         _ -> reply.accept(HostReply.RestoreState.load(archive.getRestore())));
             case HostRequest.MergeRoster merge ->
                 primary.commitRecord(
                         new LogRecord.MergeRoster(archive.getRosterMerge().omitStaleEntries(merge.page())),
                         _ -> reply.accept(DONE));
+            case HostRequest.MarkArchived mark ->
+                primary.commitRecord(
+                        new LogRecord.MarkArchived(mark.position()),
+                        effective -> reply.accept(
+                                effective ? DONE : new HostReply.Failure(HostReply.Reason.CURSOR_OUT_OF_RANGE)));
             case HostRequest.AppendEmptyEntry _ ->
                 primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(DONE));
             case HostRequest.ReserveTokens reserve ->
@@ -101,11 +111,13 @@ public final class RoomCommands {
             case HostRequest.SetBan ban -> setBan(ban, writeId, reply);
             case HostRequest.RemovePlayer remove -> removePlayer(remove, writeId, reply);
             case HostRequest.ErasePlayer erase -> playerEraser.submitRequest(erase, writeId, reply);
-            case HostRequest.AnnounceMedia media -> announceMedia(media, writeId, reply);
+            case HostRequest.Announce announce -> commitAnnouncement(announce, writeId, reply);
+            case HostRequest.SetJoinCode set -> joins.setCode(set, writeId, reply);
+            case HostRequest.AddGuest add -> joins.addGuest(add, reply);
             case HostRequest.GetMedia read ->
                 primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> reply.accept(readMedia(read.roomId())));
-            case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, writeId, reply);
-            case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, writeId, reply);
+            case HostRequest.CloseRoom close -> closeRoom(close.roomId(), false, writeId, close.actor(), reply);
+            case HostRequest.DeleteRoom delete -> closeRoom(delete.roomId(), true, writeId, delete.actor(), reply);
             default -> throw new IllegalArgumentException("not a room command: " + request);
         }
     }
@@ -123,7 +135,8 @@ public final class RoomCommands {
                 primary.runAfterCommit(() -> reply.accept(DONE));
             }
             case HostRequest.ErasePlayer erase -> playerEraser.completeRequest(erase, reply);
-            case HostRequest.RemovePlayer _, HostRequest.AnnounceMedia _ -> reply.accept(DONE);
+            case HostRequest.RemovePlayer _, HostRequest.Announce _ -> reply.accept(DONE);
+            case HostRequest.SetJoinCode set -> reply.accept(joins.describeCode(set));
             case HostRequest.CloseRoom close -> removeAllMembers(close.roomId(), () -> reply.accept(DONE));
             default -> submitRequest(request, reply);
         }
@@ -239,9 +252,18 @@ public final class RoomCommands {
 
     /** A retry does not log its reason, which may have been erased. */
     private LogRecord createJudgementRecord(HostRequest.Judge judge) {
-        return Judgements.findJudgement(archive.listJudgements(judge.roomId(), judge.question()), judge.playerId())
+        return Judgements.findJudgement(
+                                archive.listJudgements(judge.roomId(), judge.question()),
+                                judge.playerId(),
+                                judge.regrade())
                         == null
-                ? new LogRecord.Judge(judge.roomId(), judge.question(), judge.playerId(), judge.reason())
+                ? new LogRecord.Judge(
+                        judge.roomId(),
+                        judge.question(),
+                        judge.playerId(),
+                        judge.reason(),
+                        judge.actor(),
+                        judge.regrade())
                 : new LogRecord.ConfirmLeadership();
     }
 
@@ -307,15 +329,18 @@ public final class RoomCommands {
         });
     }
 
-    private void announceMedia(HostRequest.AnnounceMedia request, @Nullable String writeId, Consumer<HostReply> reply) {
+    private void commitAnnouncement(HostRequest.Announce request, @Nullable String writeId, Consumer<HostReply> reply) {
         String roomId = request.roomIds().getFirst();
-        commitRoomRecord(
-                roomId, wrapRecord(writeId, new LogRecord.AnnounceMedia(roomId, request.urls())), effective -> {
-                    if (effective) {
-                        primary.announceMedia(roomId);
-                    }
-                    reply.accept(effective ? DONE : explainRejection(roomId));
-                });
+        LogRecord record = switch (request) {
+            case HostRequest.AnnounceMedia media -> new LogRecord.AnnounceMedia(roomId, media.urls());
+            case HostRequest.SendMessage message -> new LogRecord.SendMessage(roomId, message.json());
+        };
+        commitRoomRecord(roomId, wrapRecord(writeId, record), effective -> {
+            if (effective) {
+                primary.sendAnnouncements(roomId);
+            }
+            reply.accept(effective ? DONE : explainRejection(roomId));
+        });
     }
 
     private HostReply readMedia(String roomId) {
@@ -325,7 +350,7 @@ public final class RoomCommands {
     }
 
     /** Runs {@code action} once a commit has confirmed that {@code question} was opened, and otherwise replies with the reason. */
-    private void withQuestion(String roomId, int question, Consumer<HostReply> reply, Consumer<Room> action) {
+    public void withQuestion(String roomId, int question, Consumer<HostReply> reply, Consumer<Room> action) {
         primary.commitRecord(new LogRecord.ConfirmLeadership(), _ -> {
             Room room = state.findRoom(roomId);
             if (room == null) {
@@ -346,21 +371,24 @@ public final class RoomCommands {
                         : new HostReply.Failure(HostReply.Reason.UNAVAILABLE)));
     }
 
-    private HostReply explainMissingQuestion(Room room) {
+    HostReply explainMissingQuestion(Room room) {
         return new HostReply.Failure(
                 state.mayLackRecords(room.getId())
                         ? HostReply.Reason.DATA_MAY_BE_LOST
                         : HostReply.Reason.QUESTION_NOT_FOUND);
     }
 
-    private HostReply finishJudgement(HostRequest.Judge request, boolean effective) {
+    HostReply finishJudgement(HostRequest.Judge request, boolean effective) {
         if (effective) {
             playerEraser.invalidateProgress(request.roomId());
         }
         Room room = state.findRoom(request.roomId());
         StoredJudgement judgement = Judgements.findJudgement(
-                archive.listJudgements(request.roomId(), request.question()), request.playerId());
-        if (room == null || judgement == null || request.question() > room.getLastQuestion()) {
+                archive.listJudgements(request.roomId(), request.question()), request.playerId(), request.regrade());
+        if (room == null
+                || judgement == null
+                || !Objects.equals(judgement.regrade(), request.regrade())
+                || request.question() > room.getLastQuestion()) {
             return room == null || room.isClosed()
                     ? explainRejection(request.roomId())
                     : explainRejectedJudgement(room, request);
@@ -380,6 +408,12 @@ public final class RoomCommands {
 
     private HostReply explainRejectedJudgement(Room room, HostRequest.Judge request) {
         String playerId = request.playerId();
+        if (request.regrade() != null && request.question() <= room.getLastQuestion()) {
+            return new HostReply.Failure(
+                    request.question() > room.getLastRuled()
+                            ? HostReply.Reason.QUESTION_OPEN
+                            : HostReply.Reason.REGRADE_CONFLICT);
+        }
         if (playerId == null || request.question() > room.getLastQuestion()) {
             return explainMissingQuestion(room);
         }
@@ -389,31 +423,44 @@ public final class RoomCommands {
                         : HostReply.Reason.PLAYER_NOT_FOUND);
     }
 
-    private void closeRoom(String roomId, boolean deletes, @Nullable String writeId, Consumer<HostReply> reply) {
-        primary.commitRecord(wrapRecord(writeId, new LogRecord.CloseRoom(roomId, canAppendToFeed())), effective -> {
-            if (effective) {
-                playerEraser.invalidateProgress(roomId);
-            }
-            Room room = state.findRoom(roomId);
-            if (room == null) {
-                reply.accept(deletes && archive.getRooms().isDeleted(roomId) ? DONE : explainRejection(roomId));
-            } else if (!room.isClosed()) {
-                reply.accept(new HostReply.Failure(HostReply.Reason.QUESTION_OPEN));
-            } else if (deletes) {
-                deleteClosedRoom(roomId, writeId, () -> reply.accept(DONE));
-            } else {
-                removeAllMembers(roomId, () -> reply.accept(DONE));
-            }
-        });
+    private void closeRoom(
+            String roomId,
+            boolean deletes,
+            @Nullable String writeId,
+            @Nullable String actor,
+            Consumer<HostReply> reply) {
+        primary.commitRecord(
+                wrapRecord(writeId, new LogRecord.CloseRoom(roomId, canAppendToFeed(), actor)), effective -> {
+                    if (effective) {
+                        playerEraser.invalidateProgress(roomId);
+                    }
+                    Room room = state.findRoom(roomId);
+                    if (room == null) {
+                        reply.accept(deletes && archive.getRooms().isDeleted(roomId) ? DONE : explainRejection(roomId));
+                    } else if (!room.isClosed()) {
+                        reply.accept(new HostReply.Failure(
+                                state.awaitsHostRelease(roomId)
+                                        ? HostReply.Reason.RULING_UNRELEASED
+                                        : HostReply.Reason.QUESTION_OPEN));
+                    } else if (deletes) {
+                        deleteClosedRoom(roomId, writeId, actor, reply);
+                    } else {
+                        primary.runAfterStandings(roomId, () -> removeAllMembers(roomId, () -> reply.accept(DONE)));
+                    }
+                });
     }
 
     /** A closed room admits nobody, so no record of its players can follow the deletion. */
-    private void deleteClosedRoom(String roomId, @Nullable String writeId, Runnable completion) {
+    private void deleteClosedRoom(
+            String roomId, @Nullable String writeId, @Nullable String actor, Consumer<HostReply> reply) {
         removeAllMembers(
                 roomId,
-                () -> primary.commitRecord(
-                        wrapRecord(writeId, new LogRecord.DeleteRoom(roomId, canAppendToFeed())),
-                        _ -> completion.run()));
+                () -> shows.requireClosedShows(
+                        roomId,
+                        () -> primary.commitRecord(
+                                wrapRecord(writeId, new LogRecord.DeleteRoom(roomId, canAppendToFeed(), actor)),
+                                _ -> reply.accept(DONE)),
+                        reply));
     }
 
     /** Takes one commit for each step, so that other rooms do not wait for a large one. */
@@ -431,9 +478,13 @@ public final class RoomCommands {
             primary.commitRecord(new LogRecord.ExpireRoom(expiry), expired -> {
                 Room room = state.findRoom(expiry.roomId());
                 if (expired) {
-                    deleteClosedRoom(expiry.roomId(), null, () -> {});
+                    shows.sendToPartitions(
+                            expiry.roomId(),
+                            HostRequest.DeleteRoom::new,
+                            () -> deleteClosedRoom(expiry.roomId(), null, null, _ -> {}));
                 } else if (room != null && room.isClosed()) {
-                    removeAllMembers(room.getId(), () -> {});
+                    shows.sendToPartitions(
+                            room.getId(), HostRequest.CloseRoom::new, () -> removeAllMembers(room.getId(), () -> {}));
                 }
             });
         }

@@ -2,6 +2,7 @@ package io.fairbuzz.core.host;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fairbuzz.core.archive.JoinCode;
 import io.fairbuzz.core.archive.WriteOutcomeStore;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Sha256;
@@ -27,6 +28,7 @@ public final class WriteDeduplicator {
             HostReply.Reason.QUESTION_OUT_OF_ORDER,
             HostReply.Reason.QUESTION_NOT_FOUND,
             HostReply.Reason.QUESTION_OPEN,
+            HostReply.Reason.RULING_UNRELEASED,
             HostReply.Reason.PLAYER_NOT_FOUND);
 
     @FunctionalInterface
@@ -44,15 +46,18 @@ public final class WriteDeduplicator {
         this.primary = primary;
     }
 
-    /** The ID covers {@code command}, so that one key can serve every room of a bulk request. */
+    /** The ID covers {@code command}, so that one key can serve every room of a bulk request. A retry may use another API key. */
     public static String computeWriteId(String idempotencyKey, HostRequest command) {
         BinaryWriter writer = new BinaryWriter().writeString(idempotencyKey);
         if (command instanceof HostRequest.OpenQuestion open) {
             writer.writeString(open.roomId())
                     .writeNumber(open.question())
                     .writeString(open.settings().bodyHash());
+        } else if (command instanceof HostRequest.SetJoinCode(String roomId, JoinCode code) && code != null) {
+            // Each attempt draws its own code.
+            writer.writeValue(new HostRequest.SetJoinCode(roomId, code.withCode("")));
         } else {
-            writer.writeValue(command);
+            writer.writeValue(command.withActor(null));
         }
         return HexFormat.of().formatHex(Sha256.createDigest().digest(writer.toByteArray()), 0, WRITE_ID_BYTES);
     }

@@ -52,12 +52,10 @@ public final class WriteFence {
         return admitAccesses(token, List.of(new Access(target, true)));
     }
 
-    /** Like {@link #admitWrite}. A command counts even if the state then refuses it, so that no earlier attempt can follow the refusal. */
-    public boolean admitCommand(FencingToken token, HostRequest command) {
-        return admitCommands(token, List.of(command));
-    }
-
-    /** Admits all of {@code commands} or none. */
+    /**
+     * Like {@link #admitWrite}, for all of {@code commands} or none. A command counts even if the state then refuses it, so that no
+     * earlier attempt can follow the refusal.
+     */
     public boolean admitCommands(FencingToken token, List<HostRequest> commands) {
         return admitAccesses(
                 token,

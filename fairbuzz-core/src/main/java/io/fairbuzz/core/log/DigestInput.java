@@ -27,8 +27,24 @@ final class DigestInput {
 
     static byte[] encodeHeader(
             int format, String roomId, int question, long cutoffMicros, @Nullable String winner, int rankedCount) {
+        return encodeHeader(
+                format == 1 ? "fairbuzz-ruling-1" : "fairbuzz-ruling-2",
+                roomId,
+                question,
+                cutoffMicros,
+                winner,
+                rankedCount);
+    }
+
+    static byte[] encodeHeader(
+            String formatName,
+            String roomId,
+            int question,
+            long cutoffMicros,
+            @Nullable String winner,
+            int rankedCount) {
         return new DigestInput()
-                .writeString(format == 1 ? "fairbuzz-ruling-1" : "fairbuzz-ruling-2")
+                .writeString(formatName)
                 .writeString(roomId)
                 .writeInt(question)
                 .writeLong(cutoffMicros)

@@ -6,10 +6,14 @@ import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.grading.Grader;
+import io.fairbuzz.core.model.AnswerKey;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.model.ShowVerdict;
 import io.fairbuzz.core.timing.ReactionBounds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,14 +27,23 @@ public final class LateWinners {
     /** For each question. */
     static final int MAX_COUNT = 100;
 
+    /** {@code grader} is null if the question has no correct choices. */
+    private record Rules(
+            @Nullable QuestionSettings settings,
+            @Nullable AnswerKey overridingKey,
+            @Nullable Grader grader,
+            @Nullable RankingEntry entryToBeat) {}
+
     private final Archive archive;
     private final RulingHeader header;
     private final String roomId;
     private final int question;
     private final QuestionOutcome outcome;
     private final Set<String> disqualified;
-    private boolean hasScannedResults;
-    private @Nullable PlayerResult fastestAccepted;
+    private final @Nullable AnswerKey regradedKey;
+
+    /** Null before {@link #loadRules}. */
+    private @Nullable Rules rules;
 
     /** {@code outcome} is the one after {@code judgements}. */
     public LateWinners(
@@ -39,14 +52,28 @@ public final class LateWinners {
         this.header = header;
         this.roomId = header.summary().roomId();
         this.question = header.summary().question();
-        this.outcome = outcome;
-        this.disqualified = StoredJudgement.collectDisqualified(judgements);
+        ShowVerdict verdict = header.isSeal() ? archive.getShows().findVerdict(roomId, question) : null;
+        this.outcome = header.isSeal() ? findShowOutcome(verdict, outcome) : outcome;
+        // A closed room gets no copies of its show's judgements.
+        this.disqualified =
+                verdict == null ? StoredJudgement.collectDisqualified(judgements) : Set.copyOf(verdict.disqualified());
+        this.regradedKey = verdict == null ? StoredJudgement.findRegradedKey(judgements) : verdict.regradedKey();
     }
 
     public static LateWinners load(Archive archive, RulingHeader header) {
         List<StoredJudgement> judgements = archive.listJudgements(
                 header.summary().roomId(), header.summary().question());
         return new LateWinners(archive, header, judgements, archive.readOutcome(header, judgements));
+    }
+
+    /** In a show, a late answer must beat the show's winner. It beats nobody before the room knows who that is. */
+    private static QuestionOutcome findShowOutcome(@Nullable ShowVerdict verdict, QuestionOutcome roomOutcome) {
+        if (verdict == null || verdict.voided()) {
+            return QuestionOutcome.VOID;
+        }
+        return verdict.ruling().hasRanking()
+                ? new QuestionOutcome(false, verdict.winner(), verdict.winnerVerified())
+                : roomOutcome;
     }
 
     /** Returns the reported answers that no later judgement has made irrelevant. */
@@ -71,22 +98,30 @@ public final class LateWinners {
         return winners.subList(0, Math.min(winners.size(), MAX_COUNT));
     }
 
-    /** A reported answer beats every later winner too, so an erased one needs no tie-break by its player ID. */
+    /** Without a regrade, a reported answer beats every later winner too, so an erased one needs no tie-break by its player ID. */
     private boolean isUnresolved(LateWinner late) {
-        return late.isErased()
-                ? !outcome.voided() && !late.equals(LateWinner.ERASED_AND_DISQUALIFIED)
-                : beatsWinner(late.playerId(), late.reactionMicros());
+        if (late.isErased()) {
+            return !outcome.voided() && !late.equals(LateWinner.ERASED_AND_DISQUALIFIED);
+        }
+        JudgedAnswer answer =
+                loadRules().overridingKey() == null ? null : archive.findLateAnswer(roomId, question, late.playerId());
+        return answer == null
+                ? beatsWinner(late.playerId(), late.reactionMicros())
+                : wouldHaveWon(late.playerId(), answer);
     }
 
     public boolean wouldHaveWon(String playerId, JudgedAnswer late) {
-        return beatsWinner(playerId, late.answer().reactionMicros()) && isValid(late, archive.findQuestionBody(header));
+        Grader grader = loadRules().grader();
+        boolean isNearer = grader != null
+                && canWin(playerId)
+                && grader.isNearer(late.answer().choice());
+        return (isNearer || beatsWinner(playerId, late.answer().reactionMicros())) && isValid(playerId, late);
     }
 
     /** Call before erasing the late answer of a player who can win. A later disqualification may make it the fastest. */
     void keepReactionTime(String playerId, JudgedAnswer late) {
         long reactionMicros = late.answer().reactionMicros();
-        if (isValid(late, archive.findQuestionBody(header))
-                && !listReported().contains(new LateWinner(playerId, reactionMicros))) {
+        if (isValid(playerId, late) && !listReported().contains(new LateWinner(playerId, reactionMicros))) {
             archive.getLateWinners().addErasedReaction(roomId, question, reactionMicros);
         }
     }
@@ -101,7 +136,7 @@ public final class LateWinners {
         }
     }
 
-    /** Call after a disqualification has given the question a slower winner, or none. */
+    /** Call after a judgement has given the question another winner, or none. */
     void reportStoredAnswers(Feed feed) {
         List<LateWinner> winners = new ArrayList<>(listReported());
         int reportedCount = winners.size();
@@ -113,13 +148,9 @@ public final class LateWinners {
 
     /** Adds to {@code winners} the stored answers that pass {@code filter} and beat the outcome. */
     private void collectStoredWinners(List<LateWinner> winners, Predicate<JudgedAnswer> filter) {
-        QuestionSettings settings = archive.findQuestionBody(header);
         archive.getLateWinners().scanLateAnswers(roomId, question, (playerId, late) -> {
             LateWinner winner = new LateWinner(playerId, late.answer().reactionMicros());
-            if (filter.test(late)
-                    && beatsWinner(playerId, winner.reactionMicros())
-                    && isValid(late, settings)
-                    && !winners.contains(winner)) {
+            if (filter.test(late) && wouldHaveWon(playerId, late) && !winners.contains(winner)) {
                 winners.add(winner);
             }
             return winners.size() < MAX_COUNT;
@@ -143,32 +174,49 @@ public final class LateWinners {
     }
 
     /** A long delay alone does not count against {@code late}: it is the cause of the loss that the host is to review. */
-    private static boolean isValid(JudgedAnswer late, @Nullable QuestionSettings settings) {
+    private boolean isValid(String playerId, JudgedAnswer late) {
+        QuestionSettings settings = loadRules().settings();
+        Grader grader = loadRules().grader();
         String choice = late.answer().choice();
         long reactionMicros = late.answer().reactionMicros();
+        // Only a ruling of version 5 shows that no replica of release 0.4.0 applies the same records.
+        boolean isVersion4 = header.evidence().getProtocolVersion() < NodeProtocol.VERSION_5;
         return settings != null
-                && (settings.correctChoices() == null
-                        || (choice != null && settings.correctChoices().contains(choice)))
+                && !(isVersion4 && ReactionBounds.exceedsRoundTripOfVersion4(reactionMicros, late.evidence()))
+                && (grader == null || grader.isCorrect(playerId, choice) || grader.isNearer(choice))
                 && ReactionBounds.findViolation(reactionMicros, late.evidence(), settings, Long.MAX_VALUE) == null;
     }
 
+    private Rules loadRules() {
+        if (rules == null) {
+            QuestionSettings settings = archive.findQuestionBody(header);
+            AnswerKey overridingKey = Grader.findOverridingKey(settings, regradedKey);
+            AnswerKey key = overridingKey == null && settings != null ? settings.findAnswerKey() : overridingKey;
+            RankingEntry entryToBeat = findEntryToBeat(overridingKey);
+            rules = new Rules(settings, overridingKey, Grader.createForOutcome(key, entryToBeat), entryToBeat);
+        }
+        return rules;
+    }
+
     /** An incomplete ruling has no winner, so a late answer must beat its fastest qualifying answer. */
-    private @Nullable RankingEntry findEntryToBeat() {
+    private @Nullable RankingEntry findEntryToBeat(@Nullable AnswerKey key) {
         if (!header.incomplete()) {
             return outcome.winner();
         }
-        if (!hasScannedResults) {
-            fastestAccepted = QualifyingResults.findQualifyingResult(archive, header, 0, disqualified);
-            hasScannedResults = true;
-        }
+        PlayerResult fastestAccepted =
+                new QualifyingResults(archive, header, disqualified, key).findQualifyingResult(0);
         return fastestAccepted == null ? null : fastestAccepted.toRankingEntry();
     }
 
+    private boolean canWin(String playerId) {
+        return !outcome.voided() && !disqualified.contains(playerId);
+    }
+
     private boolean beatsWinner(String playerId, long reactionMicros) {
-        if (outcome.voided() || disqualified.contains(playerId)) {
+        if (!canWin(playerId)) {
             return false;
         }
-        RankingEntry winner = findEntryToBeat();
+        RankingEntry winner = loadRules().entryToBeat();
         if (winner == null || reactionMicros != winner.reactionMicros()) {
             return winner == null || reactionMicros < winner.reactionMicros();
         }
@@ -176,7 +224,10 @@ public final class LateWinners {
         if (playerId.isEmpty() || winner.playerId().isEmpty()) {
             return true;
         }
-        byte[] winnerHash = RankingBuilder.computeTieHash(roomId, question, winner.playerId());
-        return Arrays.compareUnsigned(RankingBuilder.computeTieHash(roomId, question, playerId), winnerHash) < 0;
+        return Arrays.compareUnsigned(computeTieHash(playerId), computeTieHash(winner.playerId())) < 0;
+    }
+
+    private byte[] computeTieHash(String playerId) {
+        return TieHashes.computeTieHash(roomId, question, header.show(), playerId);
     }
 }

@@ -1,10 +1,13 @@
 package io.fairbuzz.core.log;
 
+import io.fairbuzz.core.archive.Guest;
+import io.fairbuzz.core.archive.JoinCode;
 import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.archive.RosterPage;
+import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
@@ -13,7 +16,13 @@ import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.Regrade;
+import io.fairbuzz.core.model.RoomRanks;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.ShowDefinition;
+import io.fairbuzz.core.model.ShowLink;
+import io.fairbuzz.core.model.ShowRuling;
+import io.fairbuzz.core.model.ShowVerdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -189,6 +198,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Records that a continuous backup holds the feed up to {@code position}, or with -1 that it has ended. */
+    record MarkArchived(long position) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(191).writeNumber(position);
+        }
+    }
+
     /** Copies part of a backup into a restored shard. Only the logs of release 0.2.0 and earlier hold this record. */
     record ImportValues(List<StoredValue> values) implements LogRecord {
         @Override
@@ -234,6 +256,19 @@ public sealed interface LogRecord extends Encodable {
                     .writeNumber(question)
                     .writeString(playerId)
                     .writeNumber(delayMicros);
+        }
+    }
+
+    /** The player has joined during the open question, and may get its prompt ahead of a queued one. No snapshot holds this. */
+    record MarkRejoin(String roomId, int question, String playerId) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(238).writeString(roomId).writeNumber(question).writeString(playerId);
         }
     }
 
@@ -287,11 +322,51 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
-    /** Disqualifies {@code playerId}, or voids the question if that is null. */
-    record Judge(String roomId, int question, @Nullable String playerId, String reason) implements LogRecord {
+    /** A record of protocol version 4 that has a second tag, with which it starts with the ID of the API key that caused it. */
+    sealed interface Attributed extends LogRecord {
+        @Nullable
+        String actor();
+
+        @Override
+        default int getProtocolVersion() {
+            return actor() == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+        }
+
+        default BinaryWriter writeTag(BinaryWriter writer, int plainTag, int attributedTag) {
+            return actor() == null
+                    ? writer.writeByte(plainTag)
+                    : writer.writeByte(attributedTag).writeString(actor());
+        }
+    }
+
+    /** Disqualifies {@code playerId}, applies {@code regrade}, or voids the question if both are null. */
+    record Judge(
+            String roomId,
+            int question,
+            @Nullable String playerId,
+            String reason,
+            @Nullable String actor,
+            @Nullable Regrade regrade)
+            implements Attributed {
+        public Judge(String roomId, int question, @Nullable String playerId, String reason) {
+            this(roomId, question, playerId, reason, null, null);
+        }
+
+        public Judge withRegrade(@Nullable Regrade newRegrade) {
+            return new Judge(roomId, question, playerId, reason, actor, newRegrade);
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return regrade == null ? Attributed.super.getProtocolVersion() : NodeProtocol.VERSION_5;
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(25)
+            if (regrade != null) {
+                writer.writeByte(222).writeValue(regrade);
+            }
+            writeTag(writer, 25, 245)
                     .writeString(roomId)
                     .writeNumber(question)
                     .writeString(playerId)
@@ -300,18 +375,28 @@ public sealed interface LogRecord extends Encodable {
     }
 
     /** Requires that no question is open. The primary releases the seats afterward. {@code appendsToFeed} is false in a restored shard that has no feed gap yet. */
-    record CloseRoom(String roomId, boolean appendsToFeed) implements LogRecord {
+    record CloseRoom(
+            String roomId, boolean appendsToFeed, @Nullable String actor) implements Attributed {
+        public CloseRoom(String roomId, boolean appendsToFeed) {
+            this(roomId, appendsToFeed, null);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(26).writeString(roomId).writeBoolean(appendsToFeed);
+            writeTag(writer, 26, 246).writeString(roomId).writeBoolean(appendsToFeed);
         }
     }
 
     /** Requires a closed room. */
-    record DeleteRoom(String roomId, boolean appendsToFeed) implements LogRecord {
+    record DeleteRoom(
+            String roomId, boolean appendsToFeed, @Nullable String actor) implements Attributed {
+        public DeleteRoom(String roomId, boolean appendsToFeed) {
+            this(roomId, appendsToFeed, null);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(27).writeString(roomId).writeBoolean(appendsToFeed);
+            writeTag(writer, 27, 247).writeString(roomId).writeBoolean(appendsToFeed);
         }
     }
 
@@ -416,6 +501,45 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Replaces the room's message. Requires a playable room. */
+    record SendMessage(String roomId, String json) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(235).writeString(roomId).writeString(json);
+        }
+    }
+
+    /** A null {@code code} deletes the room's. Otherwise the text of a present code stays. Requires a playable room. */
+    record SetJoinCode(String roomId, @Nullable JoinCode code) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(236).writeString(roomId).writeOptional(code);
+        }
+    }
+
+    /** Invites {@code guest}, if the room's join code is {@code code} and admits them. */
+    record AddGuest(String roomId, String code, Guest guest) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(237).writeString(roomId).writeString(code).writeValue(guest);
+        }
+    }
+
     /** Applies {@code record}, and stores that outcome under {@code writeId} if it takes effect. */
     record IdentifiedWrite(String writeId, LogRecord record) implements LogRecord {
         /** Returns {@code record} itself if {@code writeId} is null. */
@@ -457,6 +581,102 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** A record of a show's root or of one of its rooms. A question opens in either with {@link OpenQuestion}. */
+    sealed interface ShowRecord extends LogRecord {
+        @Override
+        default int getProtocolVersion() {
+            return NodeProtocol.VERSION_5;
+        }
+    }
+
+    /** Creates the root, which is a room without players. */
+    record CreateShow(ShowDefinition show, RoomMetadata metadata) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(160).writeValue(show).writeValue(metadata);
+        }
+    }
+
+    /** Stores the body of the show's next question, which {@code settings} names. */
+    record ScheduleShowQuestion(QuestionSettings settings) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(161).writeValue(settings);
+        }
+    }
+
+    /** Requires that the question is the show's last one, and has not opened. */
+    record CancelShowQuestion(String showId, int question) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(162).writeString(showId).writeNumber(question);
+        }
+    }
+
+    /** Ends the open question's wait for players. */
+    record CloseShowQuestion(String showId, int question) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(163).writeString(showId).writeNumber(question);
+        }
+    }
+
+    /** Closes the open question of a root. Also releases it, unless that is left to the host. */
+    record RuleShow(ShowRuling ruling) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(164).writeValue(ruling);
+        }
+    }
+
+    /** Requires that {@code judgement} has an outcome and the next sequence number. */
+    record DisqualifyInShow(String showId, int question, StoredJudgement judgement) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(165).writeString(showId).writeNumber(question).writeValue(judgement);
+        }
+    }
+
+    /** Every room has the verdict of {@code revision}. */
+    record MarkShowDelivered(String showId, int question, int revision) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(166).writeString(showId).writeNumber(question).writeNumber(revision);
+        }
+    }
+
+    /** Makes a ruled question pending again, because a recovery has lost a room's verdict. */
+    record RepeatShowDelivery(String showId, int question) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(170).writeString(showId).writeNumber(question);
+        }
+    }
+
+    /** Seals a room without answers, unless it has had the question. */
+    record SkipShowQuestion(String roomId, ShowLink link, CloseEvidence.Reason reason) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(167).writeString(roomId).writeValue(link).writeEnum(reason);
+        }
+    }
+
+    /** Has no effect if the room's question has ranks. */
+    record StoreShowRanks(int roomQuestion, RoomRanks ranks) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(168).writeNumber(roomQuestion).writeValue(ranks);
+        }
+    }
+
+    /** Takes effect in each room that has no later verdict. */
+    record ApplyShowVerdict(List<String> roomIds, ShowVerdict verdict) implements ShowRecord {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(169).writeStrings(roomIds).writeValue(verdict);
+        }
+    }
+
     static LogRecord read(BinaryReader reader) {
         return switch (reader.readByte()) {
             case 1 -> new CreateRoom(reader.readString(), RoomSettings.read(reader));
@@ -484,6 +704,7 @@ public sealed interface LogRecord extends Encodable {
             case 120 ->
                 new MarkFirstPrompt(
                         reader.readString(), reader.readInt(), reader.readOptionalString(), reader.readLong());
+            case 238 -> new MarkRejoin(reader.readString(), reader.readInt(), reader.readString());
             case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
             case 21 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));
             case 22 -> new InvitePlayers(reader.readString(), reader.readList(BinaryReader::readString));
@@ -505,13 +726,52 @@ public sealed interface LogRecord extends Encodable {
             case 62 -> new RestartPlayerErasure(reader.readString(), reader.readString());
             case 64 -> new MarkEviction(reader.readString(), reader.readString(), reader.readBoolean());
             case 70 -> new AnnounceMedia(reader.readString(), reader.readList(BinaryReader::readString));
+            case 235 -> new SendMessage(reader.readString(), reader.readString());
+            case 236 -> new SetJoinCode(reader.readString(), reader.readOptional(JoinCode::read));
+            case 237 -> new AddGuest(reader.readString(), reader.readString(), Guest.read(reader));
             case 71 -> new IdentifiedWrite(reader.readHex(), read(reader));
             case 72 -> new RefuseWrite(reader.readHex(), reader.readString());
             case 110 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), 0);
             case 111 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), reader.readLong());
             case 150 -> new ReleaseRuling(reader.readString(), reader.readInt());
             case 151 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true);
+            case 160 -> new CreateShow(ShowDefinition.read(reader), RoomMetadata.read(reader));
+            case 161 -> new ScheduleShowQuestion(QuestionSettings.read(reader));
+            case 162 -> new CancelShowQuestion(reader.readString(), reader.readInt());
+            case 163 -> new CloseShowQuestion(reader.readString(), reader.readInt());
+            case 164 -> new RuleShow(ShowRuling.read(reader));
+            case 165 -> new DisqualifyInShow(reader.readString(), reader.readInt(), StoredJudgement.read(reader));
+            case 166 -> new MarkShowDelivered(reader.readString(), reader.readInt(), reader.readInt());
+            case 167 ->
+                new SkipShowQuestion(
+                        reader.readString(), ShowLink.read(reader), reader.readEnum(CloseEvidence.Reason.values()));
+            case 168 -> new StoreShowRanks(reader.readInt(), RoomRanks.read(reader));
+            case 169 -> new ApplyShowVerdict(reader.readList(BinaryReader::readString), ShowVerdict.read(reader));
+            case 170 -> new RepeatShowDelivery(reader.readString(), reader.readInt());
+            case 191 -> new MarkArchived(reader.readLong());
             case VERSION_5_PREFIX -> read(reader);
+            case 222 -> {
+                Regrade regrade = Regrade.read(reader);
+                yield ((Judge) read(reader)).withRegrade(regrade);
+            }
+            case 245 -> {
+                String actor = reader.readString();
+                yield new Judge(
+                        reader.readString(),
+                        reader.readInt(),
+                        reader.readOptionalString(),
+                        reader.readString(),
+                        actor,
+                        null);
+            }
+            case 246 -> {
+                String actor = reader.readString();
+                yield new CloseRoom(reader.readString(), reader.readBoolean(), actor);
+            }
+            case 247 -> {
+                String actor = reader.readString();
+                yield new DeleteRoom(reader.readString(), reader.readBoolean(), actor);
+            }
             default -> throw reader.createTagError(LogRecord.class);
         };
     }

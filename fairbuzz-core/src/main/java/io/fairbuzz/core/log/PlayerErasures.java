@@ -8,10 +8,14 @@ import io.fairbuzz.core.archive.PlayerErasure;
 import io.fairbuzz.core.archive.PlayerErasureStore;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.grading.Grader;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.core.model.ShowVerdict;
 import io.fairbuzz.core.timing.DelayFlags;
 import java.util.List;
 import java.util.Set;
@@ -70,9 +74,9 @@ final class PlayerErasures {
         String playerId = step.playerId();
         PlayerErasure erasure = erasures.findErasure(roomId, playerId);
         if (erasure != null && room != null) {
-            Question open = room.getOpenQuestion();
+
             int lastQuestion = erasure.lastQuestion();
-            int lastErasable = open != null && open.getNumber() == lastQuestion && open.mentionsPlayer(playerId)
+            int lastErasable = room.getLastQuestion() == lastQuestion && isUndecided(archive, room, playerId)
                     ? lastQuestion - 1
                     : lastQuestion;
             int question = erasure.nextQuestion();
@@ -89,6 +93,19 @@ final class PlayerErasures {
         return false;
     }
 
+    /** Returns whether the player is part of the room's last question, and that is open or awaits its show's verdict. */
+    static boolean isUndecided(Archive archive, Room room, String playerId) {
+        Question open = room.getOpenQuestion();
+        if (open != null) {
+            return open.mentionsPlayer(playerId);
+        }
+        RulingHeader header = archive.findRuling(room.getId(), room.getLastRuled());
+        return header != null
+                && header.isSeal()
+                && archive.getShows().findVerdict(room.getId(), room.getLastRuled()) == null
+                && archive.findResult(header, playerId) != null;
+    }
+
     /** Returns the cost of the work. */
     private int eraseFromQuestion(Room room, int question, LogRecord.ContinuePlayerErasure step) {
         String playerId = step.playerId();
@@ -102,7 +119,9 @@ final class PlayerErasures {
                             disqualification.sequence(),
                             playerId,
                             PlayerErasure.ERASED_REASON,
-                            disqualification.outcome()));
+                            disqualification.outcome(),
+                            disqualification.attribution(),
+                            null));
         }
         int listedCount = eraseFromLists(room.getId(), question, playerId);
         RulingHeader header = archive.findRuling(room.getId(), question);
@@ -110,8 +129,17 @@ final class PlayerErasures {
             boolean canWin =
                     !room.isClosed() && disqualification == null && Judgements.findJudgement(judgements, null) == null;
             archive.updateResult(header, playerId, (position, result) -> {
-                boolean qualifies = canWin && isAcceptedAndNotIncorrect(result);
+                Grader grader = CurrentGrading.findGrader(archive, header);
+                boolean qualifies =
+                        canWin && isAcceptedAndNotIncorrect(grader == null ? result : grader.gradeResult(result));
+                if (isUnrankedInPartition(header, result, qualifies)) {
+                    return PlayerResult.ERASED;
+                }
                 if (result.rank() > 0 || (qualifies && hasUnrankedSuccessors(header))) {
+                    // The result keeps its ID, so a guest with that name would inherit its points.
+                    if (step.getProtocolVersion() >= NodeProtocol.VERSION_5) {
+                        archive.getGuests().reservePlayerId(room.getId(), playerId);
+                    }
                     return eraseEvidence(header, position, result, StoredJudgement.collectDisqualified(judgements));
                 }
                 return qualifies && header.incomplete() && step.keepsReactionTimes()
@@ -169,6 +197,20 @@ final class PlayerErasures {
         }
     }
 
+    /** A partition ranks every accepted answer, but only its show's ranks and possible successors are public. */
+    private boolean isUnrankedInPartition(RulingHeader header, PlayerResult result, boolean qualifies) {
+        String roomId = header.summary().roomId();
+        ShowVerdict verdict = RoomIds.isPartition(roomId)
+                ? archive.getShows().findVerdict(roomId, header.summary().question())
+                : null;
+        if (verdict == null || !verdict.ruling().hasRanking()) {
+            return verdict != null;
+        }
+        return !qualifies
+                && ShowResults.load(archive, header).getPosition(result.rank())
+                        > verdict.ruling().summary().rankedCount();
+    }
+
     /** Returns whether disqualifications can make an unranked answer the winner. */
     private static boolean hasUnrankedSuccessors(RulingHeader header) {
         return header.evidence().hasCollectionLimit() && !header.incomplete();
@@ -184,9 +226,11 @@ final class PlayerErasures {
         long nextReactionMicros = findNextReaction(header, position, disqualified);
         JudgedAnswer judged =
                 Judgements.flagSuccessor(header, position + 1, requireNonNull(result.judged()), nextReactionMicros);
+        // A margin in one room proves no win in a show.
         AnswerEvidence erased = judged.evidence()
                 .eraseMeasurements(
-                        judged.evidence().unexplainedDelay(), DelayFlags.isVerified(judged, nextReactionMicros));
+                        judged.evidence().unexplainedDelay(),
+                        !header.isSeal() && DelayFlags.isVerified(judged, nextReactionMicros));
         return result.withRank(result.rank(), new JudgedAnswer(judged.answer(), null, erased));
     }
 

@@ -1,15 +1,22 @@
 package io.fairbuzz.core.log;
 
 import io.fairbuzz.core.archive.QuestionResults;
+import io.fairbuzz.core.model.ChoiceCount;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.Reveal;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.WinMargin;
 import java.util.AbstractList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The outcome of a question that takes no more answers: a function of its bound answers alone. */
@@ -34,13 +41,21 @@ public final class Ranking implements QuestionResults {
     private final BitSet flagged;
 
     private final SharedRuling shared;
+    private final @Nullable WinMargin margin;
 
-    Ranking(Question question, int[] order, BitSet flagged, RulingSummary summary) {
+    Ranking(
+            Question question,
+            AnswerBuffer answers,
+            int[] order,
+            BitSet flagged,
+            RulingSummary summary,
+            @Nullable WinMargin margin) {
         // Other threads read a ranking, so its question must have no work left.
         question.indexSeats(Integer.MAX_VALUE);
         this.flagged = flagged;
+        this.margin = margin;
         this.question = question;
-        this.answers = question.getAnswers();
+        this.answers = answers;
         this.unanswered = question.listUnanswered();
         this.order = order;
         this.ranks = new int[order.length];
@@ -53,7 +68,42 @@ public final class Ranking implements QuestionResults {
                 IntStream.range(0, Math.min(summary.rankedCount(), RulingSummary.TOP_COUNT))
                         .mapToObj(position -> getResult(position).toRankingEntry())
                         .toList(),
-                winner == null ? null : winner.toRankingEntry());
+                winner == null ? null : winner.toRankingEntry(),
+                null,
+                question.getSettings().getShowLink() == null
+                        ? Reveal.create(question.getSettings(), summary, () -> countChoices(summary.rankedCount()))
+                        : null,
+                question.getSettings().isGradedByHost());
+    }
+
+    private Stream<ChoiceCount> countChoices(int rankedCount) {
+        Map<String, Integer> counts = new HashMap<>();
+        for (int position = 0; position < rankedCount; position++) {
+            String choice = answers.getChoice(order[position]);
+            if (choice != null) {
+                counts.merge(choice, 1, Integer::sum);
+            }
+        }
+        return counts.entrySet().stream().map(entry -> new ChoiceCount(entry.getKey(), entry.getValue()));
+    }
+
+    /** Returns null without a winner. */
+    @Nullable
+    WinMargin getMargin() {
+        return margin;
+    }
+
+    AnswerBuffer getAnswers() {
+        return answers;
+    }
+
+    /** The result is shared and must not be modified. */
+    int[] getOrder() {
+        return order;
+    }
+
+    public QuestionSettings getSettings() {
+        return question.getSettings();
     }
 
     public SharedRuling getShared() {
@@ -81,13 +131,13 @@ public final class Ranking implements QuestionResults {
     public @Nullable PlayerOutcome findOutcome(String playerId, int answerIndex) {
         int index = answerIndex >= 0 ? answerIndex : question.findAnswerIndex(playerId);
         if (index >= 0 && ranks[index] > 0) {
-            Boolean correct = question.getSettings().correctChoices() == null ? null : !answers.isIncorrect(index);
+
             return new PlayerOutcome(
                     ranks[index],
                     answers.getReactionMicros(index),
                     null,
                     answers.getChoice(index),
-                    correct,
+                    getCorrect(index),
                     true,
                     false);
         }
@@ -133,6 +183,10 @@ public final class Ranking implements QuestionResults {
                 participant.passed(),
                 judged == null ? null : judged.withUnexplainedDelay(flagged.get(index)),
                 judged == null ? 0 : ranks[index],
-                judged == null ? null : question.checkChoice(judged.answer()));
+                judged == null ? null : getCorrect(index));
+    }
+
+    private @Nullable Boolean getCorrect(int index) {
+        return question.getSettings().correctChoices() == null ? null : !answers.isIncorrect(index);
     }
 }

@@ -5,17 +5,21 @@ import static java.util.Objects.requireNonNull;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.model.WinMargin;
+import io.fairbuzz.core.partition.SortKey;
 import io.fairbuzz.core.timing.DelayFlags;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Orders and flags a question's answers and computes their digest, in steps. A pass may be bound between steps, but no answer. */
 public final class RankingBuilder {
+    private record TiedAnswer(long tieKey, int index) {}
+
     private final String roomId;
     private final Question question;
     private final int format;
@@ -28,7 +32,7 @@ public final class RankingBuilder {
     /** The answer indexes with the flag {@code unexplained_delay}. */
     private final BitSet flagged = new BitSet();
     /** The tied answers that precede {@link #orderedCount}, by hash, until the end of their tie is reached. */
-    private final Map<byte[], Integer> tiedIndexes = new TreeMap<>(Arrays::compareUnsigned);
+    private final Set<TiedAnswer> tiedAnswers = new TreeSet<>(this::compareTies);
 
     private int orderedCount;
     /** The number of entries in {@link #digest}, or -1 before its header. */
@@ -36,6 +40,7 @@ public final class RankingBuilder {
 
     private @Nullable String winnerId;
     private boolean winnerVerified;
+    private @Nullable WinMargin margin;
 
     public RankingBuilder(String roomId, Question question) {
         this(roomId, question, Ranking.FORMAT, false);
@@ -46,7 +51,7 @@ public final class RankingBuilder {
         this.roomId = roomId;
         this.question = question;
         this.format = format;
-        this.answers = question.getAnswers();
+        this.answers = question.gradeAnswers();
         this.order = answers.sortIndexesByReactionTime();
         int count = voided ? 0 : order.length;
         while (count > 0 && answers.getReactionMicros(order[count - 1]) > question.getCutoffMicros()) {
@@ -101,6 +106,7 @@ public final class RankingBuilder {
         }
         return new Ranking(
                 question,
+                answers,
                 order,
                 flagged,
                 new RulingSummary(
@@ -111,7 +117,8 @@ public final class RankingBuilder {
                         rankedCount,
                         HexFormat.of().formatHex(digest.digest()),
                         format > 1 ? closeReason : null,
-                        verified));
+                        verified),
+                margin);
     }
 
     /** Finds the flags and the winner. In format 1, each answer was flagged when it was bound. */
@@ -146,6 +153,7 @@ public final class RankingBuilder {
         if (winnerIndex >= 0) {
             Participant winner = answers.getParticipant(winnerIndex);
             winnerId = winner.playerId();
+            margin = WinMargin.of(requireNonNull(winner.judged()), runnerUpReactionMicros);
             winnerVerified = DelayFlags.isVerified(requireNonNull(winner.judged()), runnerUpReactionMicros);
         }
     }
@@ -162,9 +170,18 @@ public final class RankingBuilder {
                 : Math.min(limitMicros, answers.getReactionMicros(order[position]));
     }
 
-    /** Of equal reaction times, the one with the lower unsigned hash ranks first. */
-    static byte[] computeTieHash(String roomId, int question, String playerId) {
-        return Sha256.hashText(roomId + ":" + question + ":" + playerId);
+    private byte[] computeTieHash(int index) {
+        return TieHashes.computeTieHash(
+                roomId,
+                question.getNumber(),
+                question.getSettings().getShowLink(),
+                answers.getParticipant(index).playerId());
+    }
+
+    private int compareTies(TiedAnswer first, TiedAnswer second) {
+        return first.tieKey() != second.tieKey() || first.index() == second.index()
+                ? Long.compareUnsigned(first.tieKey(), second.tieKey())
+                : Arrays.compareUnsigned(computeTieHash(first.index()), computeTieHash(second.index()));
     }
 
     /** Collects a run of equal accepted reaction times, and sorts it by hash at its last {@code position}. */
@@ -173,17 +190,18 @@ public final class RankingBuilder {
         boolean tiesWithNext = reactionMicros != AnswerBuffer.REFUSED
                 && position + 1 < order.length
                 && answers.getReactionMicros(order[position + 1]) == reactionMicros;
-        if (!tiesWithNext && tiedIndexes.isEmpty()) {
+        if (!tiesWithNext && tiedAnswers.isEmpty()) {
             return;
         }
-        String playerId = answers.getParticipant(order[position]).playerId();
-        tiedIndexes.put(computeTieHash(roomId, question.getNumber(), playerId), order[position]);
+        int index = order[position];
+        tiedAnswers.add(new TiedAnswer(
+                answers.hasTieKeys() ? answers.getTieKey(index) : SortKey.computeTieKey(computeTieHash(index)), index));
         if (!tiesWithNext) {
-            int target = position + 1 - tiedIndexes.size();
-            for (int index : tiedIndexes.values()) {
-                order[target++] = index;
+            int target = position + 1 - tiedAnswers.size();
+            for (TiedAnswer tied : tiedAnswers) {
+                order[target++] = tied.index();
             }
-            tiedIndexes.clear();
+            tiedAnswers.clear();
         }
     }
 }

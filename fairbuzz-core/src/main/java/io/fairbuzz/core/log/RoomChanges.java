@@ -31,11 +31,19 @@ public final class RoomChanges {
             case LogRecord.ContinuePlayerErasure step -> step.roomId();
             case LogRecord.CloseRoom close -> close.roomId();
             case LogRecord.DeleteRoom delete -> delete.roomId();
+            case LogRecord.RuleShow rule -> rule.ruling().summary().roomId();
+            case LogRecord.DisqualifyInShow judge -> judge.showId();
             default -> null;
         };
         if (roomId != null) {
-            lastChanges[selectSlot(roomId)] = ++changeCount;
+            recordChange(roomId);
+        } else if (record instanceof LogRecord.ApplyShowVerdict apply) {
+            apply.roomIds().forEach(this::recordChange);
         }
+    }
+
+    private void recordChange(String roomId) {
+        lastChanges[selectSlot(roomId)] = ++changeCount;
     }
 
     private static int selectSlot(String roomId) {

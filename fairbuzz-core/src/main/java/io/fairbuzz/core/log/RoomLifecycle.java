@@ -58,21 +58,21 @@ final class RoomLifecycle {
         }
     }
 
-    boolean closeRoom(Room room, boolean appendsToFeed) {
+    boolean closeRoom(Room room, boolean appendsToFeed, @Nullable String actor) {
         if (room.isClosed() || room.openQuestion != null) {
             return false;
         }
         updateHeader(room, room.header.withClosed(feed.isRestored() || feed.mayLackRecords(room.header)));
         if (appendsToFeed) {
-            feed.appendItem(new FeedItem(FeedItem.Type.ROOM_CLOSED, room.getId(), 0, 0));
+            feed.appendItem(new FeedItem(FeedItem.Type.ROOM_CLOSED, room.getId(), 0, 0), actor);
         }
         return true;
     }
 
-    void deleteRoom(String roomId, boolean appendsToFeed) {
+    void deleteRoom(String roomId, boolean appendsToFeed, @Nullable String actor) {
         rooms.deleteRoom(roomId);
         if (appendsToFeed) {
-            feed.appendItem(new FeedItem(FeedItem.Type.ROOM_DELETED, roomId, 0, 0));
+            feed.appendItem(new FeedItem(FeedItem.Type.ROOM_DELETED, roomId, 0, 0), actor);
         }
     }
 
@@ -93,7 +93,7 @@ final class RoomLifecycle {
             rooms.deleteExpiry(expiry);
             return false;
         }
-        if (room.isExpired(tick) && closeRoom(room, true)) {
+        if (room.isExpired(tick) && closeRoom(room, true, null)) {
             recordActivity(room);
         }
         return checkExpiry(room, new LogRecord.CheckExpiry(expiry, true));
@@ -114,7 +114,7 @@ final class RoomLifecycle {
         if (room == null || dueTick > tick) {
             return false;
         }
-        closeRoom(room, check.appendsToFeed());
+        closeRoom(room, check.appendsToFeed(), null);
         return true;
     }
 }

@@ -1,18 +1,26 @@
 package io.fairbuzz.core.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RestorePage;
+import io.fairbuzz.core.archive.RoomExpiry;
 import io.fairbuzz.core.archive.RoomHeader;
 import io.fairbuzz.core.archive.RosterStore;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.WriteOutcomeStore;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.core.model.Reveal;
+import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.model.ShowLink;
+import io.fairbuzz.core.model.ShowRuling;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -37,6 +45,8 @@ public final class ShardState {
     private final Judgements judgements;
     private final PlayerErasures erasures;
     private final WithheldRulings withheldRulings;
+    private final ShowRoots showRoots;
+    private final ShowParts showParts;
     private final RoomChanges roomChanges = new RoomChanges();
 
     /** The rooms with a seat or an open question. All others exist only in the archive. */
@@ -50,13 +60,15 @@ public final class ShardState {
 
     /** Resumes from the last {@link #saveLiveState}, after which the store must not have been written. */
     public ShardState(Archive archive) {
-        archive.discardUnfinishedWrites();
+        archive.loadSnapshot();
         this.archive = archive;
-        this.feed = new Feed(archive);
+        this.withheldRulings = new WithheldRulings(archive);
+        this.feed = new Feed(archive, withheldRulings);
         this.lifecycle = new RoomLifecycle(archive.getRooms(), feed);
         this.judgements = new Judgements(archive, feed, lifecycle);
         this.erasures = new PlayerErasures(archive);
-        this.withheldRulings = new WithheldRulings(archive.getWithheldRulings());
+        this.showRoots = new ShowRoots(archive, lifecycle, withheldRulings);
+        this.showParts = new ShowParts(archive, feed, judgements);
         BinaryReader reader = archive.findLiveState();
         if (reader != null) {
             int formatVersion = Archive.readFormatVersion("the shard's store", reader);
@@ -82,6 +94,11 @@ public final class ShardState {
         List<Encodable> rooms =
                 liveRooms.values().stream().map(Room::captureState).toList();
         return archive.captureSnapshot(writer -> writer.writeNumber(feedLength).writeList(rooms));
+    }
+
+    /** Call before the records of each entry, with its {@link LogEntry#epochMillis}. */
+    public void setEntryTime(long epochMillis) {
+        feed.setEntryTime(epochMillis);
     }
 
     /** Applies a committed record and returns whether it took effect. */
@@ -121,17 +138,25 @@ public final class ShardState {
                 yield question != null && question.setPromptWithheld(mark.playerId(), mark.withheld());
             }
             case LogRecord.Ruling ruling -> updateRoom(ruling.roomId(), room -> closeQuestion(room, ruling, ranker));
-            case LogRecord.ReleaseRuling release ->
-                withheldRulings.releaseQuestion(release.roomId(), release.question());
+            case LogRecord.ReleaseRuling release -> releaseRuling(release.roomId(), release.question());
+            case LogRecord.ShowRecord show -> applyShowRecord(show);
             case LogRecord.ConfirmLeadership _ -> false;
             case LogRecord.MarkClock _ -> true;
             case LogRecord.MarkServedTime mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
             case LogRecord.MarkFirstPrompt mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
+            case LogRecord.MarkRejoin mark -> findOpenQuestion(mark.roomId(), mark.question()) != null;
             case LogRecord.ImportValues values -> {
                 feed.extendTo(archive.importValues(values.values()));
                 yield true;
             }
             case LogRecord.ImportPage next -> importPage(next.page());
+            case LogRecord.MarkArchived mark -> {
+                boolean isInFeed = mark.position() <= feed.getLength();
+                if (isInFeed) {
+                    archive.getJournal().markArchived(mark.position());
+                }
+                yield isInFeed;
+            }
             case LogRecord.MarkHistoryLoss loss -> markHistoryLoss(loss);
             case LogRecord.MergeRoster merge -> archive.getRosterMerge().applyPage(merge.page());
             case LogRecord.MigrateRoster migrate -> {
@@ -160,12 +185,17 @@ public final class ShardState {
             case LogRecord.MarkEviction mark ->
                 updateRoster(
                         mark.roomId(), roster -> roster.addEviction(mark.roomId(), mark.playerId(), mark.banned()));
-            case LogRecord.Judge judge ->
-                updateRoom(judge.roomId(), room -> !room.isClosed() && judgements.addJudgement(room, judge));
-            case LogRecord.AnnounceMedia media -> updateRoom(media.roomId(), room -> announceMedia(room, media.urls()));
-            case LogRecord.CloseRoom close ->
-                updateRoom(
-                        close.roomId(), room -> !isWithheld(room) && lifecycle.closeRoom(room, close.appendsToFeed()));
+            case LogRecord.Judge judge -> updateRoom(judge.roomId(), room -> judgeQuestion(room, judge));
+            case LogRecord.AnnounceMedia media ->
+                updatePlayableRoom(media.roomId(), () -> archive.getRooms().putMedia(media.roomId(), media.urls()));
+            case LogRecord.SendMessage message ->
+                updatePlayableRoom(
+                        message.roomId(), () -> archive.getRooms().putMessage(message.roomId(), message.json()));
+            case LogRecord.SetJoinCode set ->
+                updateRoom(set.roomId(), room -> isPlayable(room) && Guests.setCode(archive, set));
+            case LogRecord.AddGuest add ->
+                updateRoom(add.roomId(), room -> isPlayable(room) && Guests.addGuest(archive, add));
+            case LogRecord.CloseRoom close -> updateRoom(close.roomId(), room -> closeRoom(room, close));
             case LogRecord.DeleteRoom delete -> deleteRoom(delete);
             case LogRecord.StartPlayerErasure start ->
                 erasures.startErasure(findRoom(start.roomId()), start.playerId());
@@ -176,8 +206,7 @@ public final class ShardState {
                 lifecycle.advanceClock();
                 yield true;
             }
-            case LogRecord.ExpireRoom expire ->
-                lifecycle.expireRoom(findRoom(expire.expiry().roomId()), expire.expiry());
+            case LogRecord.ExpireRoom expire -> expireRoom(expire.expiry());
             case LogRecord.CheckExpiry check ->
                 lifecycle.checkExpiry(findRoom(check.expiry().roomId()), check);
         };
@@ -222,6 +251,34 @@ public final class ShardState {
         return question > 0 && findOpenQuestion(roomId, question) == null ? question : 0;
     }
 
+    /** Returns whether the room's last ruling awaits the host's release. */
+    public boolean awaitsHostRelease(String roomId) {
+        return withheldRulings.awaitsHost(roomId) && findWithheldRuling(roomId) > 0;
+    }
+
+    /** Returns whether {@code question} is one room's part of a show's question. */
+    public boolean isPartOfShow(String roomId, int question) {
+        Question open = findOpenQuestion(roomId, question);
+        if (open != null) {
+            return open.getSettings().getShowLink() != null && !RoomIds.isShow(roomId);
+        }
+        RulingHeader header = archive.findRuling(roomId, question);
+        return header != null && header.isSeal();
+    }
+
+    /** Returns whether an erasure of the player could change the result of the room's last question. */
+    public boolean isInUndecidedQuestion(Room room, String playerId) {
+        return PlayerErasures.isUndecided(archive, room, playerId);
+    }
+
+    public ShowRoots getShowRoots() {
+        return showRoots;
+    }
+
+    public ShowParts getShowParts() {
+        return showParts;
+    }
+
     public Collection<Room> getLiveRooms() {
         return Collections.unmodifiableCollection(liveRooms.values());
     }
@@ -235,7 +292,7 @@ public final class ShardState {
         return cappedSeatCount;
     }
 
-    /** Returns whether the last client that a primary heard has departed. Snapshots omit this, because false only lengthens waits. */
+    /** Returns whether the last client from which a primary received a frame has departed. Snapshots omit this, because false only lengthens waits. */
     public boolean haveClientsDeparted() {
         return clientsDeparted;
     }
@@ -262,7 +319,7 @@ public final class ShardState {
     }
 
     /** Returns the last position of the feed, which also counts judgements and room events. */
-    public long getRulingCount() {
+    public long getFeedLength() {
         return feed.getLength();
     }
 
@@ -298,12 +355,118 @@ public final class ShardState {
         feed.startEpoch(loss.epoch(), loss.addsFeedGap(), loss.feedOffset());
         for (String roomId : List.copyOf(liveRooms.keySet())) {
             updateRoom(roomId, room -> {
+                // No release follows a question without a ruling.
+                if (room.openQuestion != null && room.openQuestion.getSettings().awaitsRelease()) {
+                    withheldRulings.releaseQuestion(roomId, room.getLastQuestion());
+                }
                 room.openQuestion = null;
                 List.copyOf(room.getSeats()).forEach(seat -> unseatPlayer(room, seat.playerId()));
                 return true;
             });
         }
+        showRoots
+                .listPendingShows()
+                .forEach(showId -> showRoots.dropQuestions(
+                        showId, requireNonNull(findRoom(showId)).getLastRuled()));
         return true;
+    }
+
+    private boolean applyShowRecord(LogRecord.ShowRecord record) {
+        return switch (record) {
+            case LogRecord.CreateShow create -> showRoots.createShow(create);
+            case LogRecord.ScheduleShowQuestion schedule ->
+                updateRoom(
+                        requireNonNull(schedule.settings().getShowLink()).showId(),
+                        root -> isPlayable(root) && showRoots.scheduleQuestion(root, schedule.settings()));
+            case LogRecord.CancelShowQuestion cancel ->
+                updateRoom(cancel.showId(), root -> showRoots.cancelQuestion(root, cancel.question()));
+            case LogRecord.CloseShowQuestion close ->
+                updateRoom(close.showId(), root -> showRoots.closeQuestion(root, close.question()));
+            case LogRecord.RuleShow rule ->
+                updateRoom(rule.ruling().summary().roomId(), root -> ruleShow(root, rule.ruling()));
+            case LogRecord.DisqualifyInShow judge -> updateRoom(judge.showId(), root -> disqualifyInShow(root, judge));
+            case LogRecord.MarkShowDelivered mark ->
+                updateRoom(mark.showId(), root -> showRoots.markDelivered(root, mark));
+            case LogRecord.RepeatShowDelivery repeat ->
+                updateRoom(repeat.showId(), root -> showRoots.repeatDelivery(root, repeat.question()));
+            case LogRecord.SkipShowQuestion skip -> findRoom(skip.roomId()) != null && showParts.skipQuestion(skip);
+            case LogRecord.StoreShowRanks store ->
+                findRoom(store.ranks().roomId()) != null && showParts.storeRanks(store);
+            case LogRecord.ApplyShowVerdict apply -> {
+                apply.roomIds()
+                        .forEach(roomId -> updateRoom(roomId, room -> showParts.applyVerdict(room, apply.verdict())));
+                yield true;
+            }
+        };
+    }
+
+    private boolean ruleShow(Room root, ShowRuling ruling) {
+        Question question = root.findOpenQuestion(ruling.summary().question());
+        if (question == null) {
+            return false;
+        }
+        ShowLink link = requireNonNull(question.getSettings().getShowLink());
+        RulingHeader header = new RulingHeader(
+                ruling.summary(),
+                ruling.evidence(),
+                question.getSettings().bodyHash(),
+                0,
+                ruling.evidence().reason() == CloseEvidence.Reason.TIME_LIMIT,
+                link,
+                ruling.margin());
+        archive.putShowRuling(header, ruling);
+        finishQuestion(root, question, header);
+        if (!link.onRelease()) {
+            feed.releaseQuestion(root.getId(), link.question());
+        }
+        showRoots.observeChange(root.getId(), link.question());
+        return true;
+    }
+
+    private boolean disqualifyInShow(Room root, LogRecord.DisqualifyInShow judge) {
+        boolean effective =
+                !root.isClosed() && judgements.addShowDisqualification(root, judge.question(), judge.judgement());
+        if (effective) {
+            showRoots.observeChange(root.getId(), judge.question());
+        }
+        return effective;
+    }
+
+    private boolean judgeQuestion(Room room, LogRecord.Judge judge) {
+        boolean effective = !room.isClosed()
+                && !isPartOfShow(room.getId(), judge.question())
+                && judgements.addJudgement(room, judge);
+        if (effective) {
+            showRoots.observeChange(room.getId(), judge.question());
+        }
+        return effective;
+    }
+
+    private boolean releaseRuling(String roomId, int question) {
+        boolean effective = feed.releaseQuestion(roomId, question);
+        if (effective) {
+            showRoots.observeChange(roomId, question);
+        }
+        return effective;
+    }
+
+    private boolean closeRoom(Room room, LogRecord.CloseRoom close) {
+        boolean effective = !isWithheld(room) && lifecycle.closeRoom(room, close.appendsToFeed(), close.actor());
+        if (effective) {
+            showRoots.dropQuestions(room.getId(), room.getLastRuled());
+        }
+        return effective;
+    }
+
+    /** A show's unfinished question counts as activity, because other rooms depend on this one. */
+    private boolean expireRoom(RoomExpiry expiry) {
+        Room room = findRoom(expiry.roomId());
+        if (room != null
+                && (withheldRulings.belongsToShow(room.getId())
+                        || !showRoots.getPendingQuestions(room.getId()).isEmpty())) {
+            lifecycle.recordActivity(room);
+        }
+        return lifecycle.expireRoom(room, expiry);
     }
 
     /** Stores what format 1 held only in the live state. */
@@ -322,6 +485,10 @@ public final class ShardState {
         archive.getRestore().recordPage(page, feed.getLength());
         feed.loadResumePosition();
         lifecycle.loadClock();
+        withheldRulings.loadQuestions();
+        if (!withheldRulings.getQuestionsByRoom().isEmpty()) {
+            showParts.observeImport();
+        }
         return true;
     }
 
@@ -331,19 +498,16 @@ public final class ShardState {
     }
 
     private boolean updateRoster(String roomId, Consumer<RosterStore> update) {
+        return updatePlayableRoom(roomId, () -> update.accept(archive.getRoster()));
+    }
+
+    private boolean updatePlayableRoom(String roomId, Runnable update) {
         return updateRoom(roomId, room -> {
             if (isPlayable(room)) {
-                update.accept(archive.getRoster());
+                update.run();
             }
             return isPlayable(room);
         });
-    }
-
-    private boolean announceMedia(Room room, List<String> urls) {
-        if (isPlayable(room)) {
-            archive.getRooms().putMedia(room.getId(), urls);
-        }
-        return isPlayable(room);
     }
 
     private boolean deleteRoom(LogRecord.DeleteRoom delete) {
@@ -353,12 +517,12 @@ public final class ShardState {
         }
         countRoom(room, -1);
         liveRooms.remove(room.getId());
-        QuestionSettings last = archive.findStoredBody(room.getId(), room.getLastRuled());
-        lifecycle.deleteRoom(room.getId(), delete.appendsToFeed());
-        // Only protocol version 5 withholds, so an earlier release's log replays unchanged.
-        if (last != null && last.withholding() != null) {
-            archive.getRooms().putRevealedQuestion(room.getId(), room.getLastRuled());
+        showRoots.dropQuestions(room.getId(), 0);
+        // Only an expiry closes a room whose ruling awaits the host's release.
+        if (withheldRulings.awaitsRelease(room.getId(), room.getLastRuled())) {
+            withheldRulings.releaseQuestion(room.getId(), room.getLastRuled());
         }
+        lifecycle.deleteRoom(room.getId(), delete.appendsToFeed(), delete.actor());
         return true;
     }
 
@@ -431,11 +595,26 @@ public final class ShardState {
                 || open.question() != room.getLastRuled() + 1) {
             return false;
         }
-        room.openQuestion = Question.open(open.question(), open.settings(), room.seats);
-        archive.putQuestionBody(room.getId(), open.question(), open.settings());
-        if (open.settings().withholding() != null) {
-            withheldRulings.addQuestion(room.getId(), open.question());
+        boolean isRoot = RoomIds.isShow(room.getId());
+        QuestionSettings settings = isRoot ? showRoots.findScheduledBody(open) : open.settings();
+        if (settings == null) {
+            return false;
         }
+        Question question = Question.open(open.question(), settings, room.seats);
+        ShowLink link = settings.getShowLink();
+        if (link != null && !isRoot && !showParts.addQuestion(room.getId(), question, link)) {
+            return false;
+        }
+        room.openQuestion = question;
+        archive.putQuestionBody(room.getId(), open.question(), settings);
+        String standingsId = settings.findStandingsId(room.getId());
+        if (standingsId != null) {
+            archive.putLastStandings(room.getId(), standingsId);
+        }
+        if (settings.withholding() != null) {
+            withheldRulings.addQuestion(room.getId(), open.question(), settings.withholding());
+        }
+        showRoots.observeChange(room.getId(), open.question());
         return true;
     }
 
@@ -478,14 +657,28 @@ public final class ShardState {
                 ruling.evidence(),
                 question.getSettings().bodyHash(),
                 ranking.getResults().size(),
-                ruling.format() == Ranking.INCOMPLETE_FORMAT);
+                ruling.format() == Ranking.INCOMPLETE_FORMAT,
+                question.getSettings().getShowLink(),
+                RulingHeader.recordsMargins(ruling.evidence()) ? ranking.getMargin() : null);
         archive.putRuling(header, ranking);
-        feed.appendItem(new FeedItem(FeedItem.Type.RULING, room.getId(), ruling.question(), 0));
+        Reveal reveal = ranking.getShared().reveal();
+        if (reveal != null) {
+            archive.putReveal(room.getId(), ruling.question(), reveal);
+        }
+        finishQuestion(room, question, header);
+        showParts.observeRuling(header);
+        return true;
+    }
+
+    private void finishQuestion(Room room, Question question, RulingHeader header) {
+        int number = question.getNumber();
+        feed.appendItem(new FeedItem(FeedItem.Type.RULING, room.getId(), number, 0));
         room.openQuestion = null;
-        lifecycle.updateHeader(room, room.header.withLastRuled(ruling.question()));
-        if (room.header.lastJudgedWhileOpen() == ruling.question()) {
+        RoomHeader ruled = room.header.withLastRuled(number);
+        lifecycle.updateHeader(
+                room, question.getSettings().withholding() == null ? ruled : ruled.withLastWithheld(number));
+        if (room.header.lastJudgedWhileOpen() == number) {
             judgements.completeEarlyJudgements(header);
         }
-        return true;
     }
 }

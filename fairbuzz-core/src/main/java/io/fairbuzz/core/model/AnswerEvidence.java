@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param pauseMillis how long the connection's clock was stopped between prompt and answer
  * @param unexplainedDelayMillis the wall round trip less the reaction time and the usual round trip, plus a stalled prompt's delay
  * @param reconnected whether the player joined again after the question had opened
- * @param failover whether a disturbance touched the player between opening and verdict
+ * @param disturbed whether a {@link Disturbance} touched the player between opening and verdict, which lifts the delay limit
  * @param unexplainedDelay whether the answer's rank rests on unexplained time; the ruling sets it
  * @param probes null for an answer that was stored in format 1
  * @param promptDelayMillis the longest possible time from the room's first prompt to the start of the wall round trip,
@@ -36,7 +36,7 @@ public record AnswerEvidence(
         long pauseMillis,
         long unexplainedDelayMillis,
         boolean reconnected,
-        boolean failover,
+        boolean disturbed,
         boolean unexplainedDelay,
         @Nullable ProbeEvidence probes,
         long promptDelayMillis,
@@ -57,7 +57,7 @@ public record AnswerEvidence(
             long pauseMillis,
             long unexplainedDelayMillis,
             boolean reconnected,
-            boolean failover,
+            boolean disturbed,
             boolean unexplainedDelay,
             @Nullable ProbeEvidence probes,
             long promptDelayMillis,
@@ -72,7 +72,7 @@ public record AnswerEvidence(
                 pauseMillis,
                 unexplainedDelayMillis,
                 reconnected,
-                failover,
+                disturbed,
                 unexplainedDelay,
                 probes,
                 promptDelayMillis,
@@ -121,11 +121,32 @@ public record AnswerEvidence(
                 pauseMillis,
                 unexplainedDelayMillis,
                 reconnected,
-                failover,
+                disturbed,
                 flagged,
                 probes,
                 promptDelayMillis,
                 promptStalled,
+                disqualified,
+                collectsSuccessors);
+    }
+
+    /** Returns this evidence with other values of the fields that depend on the first prompt of a show. */
+    public AnswerEvidence withPromptDelay(long newMaxRoundTripMicros, long newPromptDelayMillis, boolean stalled) {
+        long addedStallMillis = (stalled ? newPromptDelayMillis : 0) - getPromptStallMicros() / 1000;
+        return new AnswerEvidence(
+                newMaxRoundTripMicros,
+                minRoundTripMicros,
+                arrivalMicros,
+                predictedDelayMillis,
+                allowanceMillis,
+                pauseMillis,
+                unexplainedDelayMillis + addedStallMillis,
+                reconnected,
+                disturbed,
+                unexplainedDelay,
+                probes,
+                newPromptDelayMillis,
+                stalled,
                 disqualified,
                 collectsSuccessors);
     }
@@ -179,7 +200,7 @@ public record AnswerEvidence(
     @Override
     public void write(BinaryWriter writer) {
         writer.writeByte((reconnected ? 1 : 0)
-                        | (failover ? 2 : 0)
+                        | (disturbed ? 2 : 0)
                         | (unexplainedDelay ? 4 : 0)
                         | (probes != null ? 8 : 0)
                         | (hasPromptDelay() ? 16 : 0)

@@ -4,6 +4,7 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.codec.NodeProtocol;
+import java.util.List;
 
 /**
  * When and why a question closed.
@@ -11,7 +12,7 @@ import io.fairbuzz.core.codec.NodeProtocol;
  * @param durationMicros from the opening to the decision to close, or {@link Durations#UNKNOWN}
  * @param deadlineMicros the collection limit plus the largest allowance in the room, counted from each player's prompt
  * @param silentCount eligible players with neither an answer nor a pass
- * @param failover whether the shard was disturbed while the question was open
+ * @param disturbanceMask the shard's {@link Disturbance}s while the question was open; 0 or 1 before protocol version 5
  * @param collectionLimitMicros in buzzer mode, the reaction time up to which every player could answer. It is
  *     {@link Durations#UNKNOWN} in other questions and before protocol version 3; no answer past the cutoff can then win
  * @param missingCount the silent players whom the ruling stopped awaiting; {@link #UNKNOWN_COUNT} before protocol version 5
@@ -21,11 +22,20 @@ public record CloseEvidence(
         long durationMicros,
         long deadlineMicros,
         int silentCount,
-        boolean failover,
+        int disturbanceMask,
         long collectionLimitMicros,
         int missingCount)
         implements Encodable {
     public static final int UNKNOWN_COUNT = -1;
+
+    private static final List<Reason> REASON_PRECEDENCE = List.of(
+            Reason.VOIDED,
+            Reason.TIME_LIMIT,
+            Reason.CLOSED_BY_HOST,
+            Reason.UNCONFIRMED,
+            Reason.DEADLINE,
+            Reason.PLAYERS_AWAY,
+            Reason.ALL_RESPONDED);
 
     /** The lowercase name is public; the ordinal is stored. */
     public enum Reason {
@@ -41,8 +51,13 @@ public record CloseEvidence(
         VOIDED,
         /** The host closed the question while players were awaited. The accepted answers are ranked. Needs protocol version 5. */
         CLOSED_BY_HOST,
-        /** No client was heard after the last players fell silent. The accepted answers are ranked. Needs protocol version 5. */
+        /** No client traffic arrived after the last players fell silent. The accepted answers are ranked. Needs protocol version 5. */
         UNCONFIRMED;
+
+        /** Returns whether a question that closes for this reason ranks its accepted answers. */
+        public boolean hasRanking() {
+            return this != TIME_LIMIT && this != VOIDED;
+        }
 
         /** Returns whether the wait ended early, so that a faster answer may be missing and no winner is verified. */
         public boolean mayLackAnswers() {
@@ -51,8 +66,32 @@ public record CloseEvidence(
     }
 
     /** Creates evidence without a collection limit or {@code missingCount}. */
-    public CloseEvidence(Reason reason, long durationMicros, long deadlineMicros, int silentCount, boolean failover) {
-        this(reason, durationMicros, deadlineMicros, silentCount, failover, Durations.UNKNOWN, UNKNOWN_COUNT);
+    public CloseEvidence(Reason reason, long durationMicros, long deadlineMicros, int silentCount, boolean disturbed) {
+        this(
+                reason,
+                durationMicros,
+                deadlineMicros,
+                silentCount,
+                Disturbance.UNKNOWN.toMask(disturbed),
+                Durations.UNKNOWN,
+                UNKNOWN_COUNT);
+    }
+
+    /** Returns the evidence of a room without a question, which changes no result of {@link #merge} but the reason. */
+    public static CloseEvidence createEmpty(Reason reason) {
+        return new CloseEvidence(reason, 0, 0, 0, 0, Durations.UNKNOWN, 0);
+    }
+
+    /** Returns the evidence of this room and {@code other} as parts of one show. */
+    public CloseEvidence merge(CloseEvidence other) {
+        return new CloseEvidence(
+                REASON_PRECEDENCE.indexOf(reason) <= REASON_PRECEDENCE.indexOf(other.reason) ? reason : other.reason,
+                Math.max(durationMicros, other.durationMicros),
+                Math.max(deadlineMicros, other.deadlineMicros),
+                silentCount + other.silentCount,
+                disturbanceMask | other.disturbanceMask,
+                Durations.UNKNOWN,
+                missingCount + other.missingCount);
     }
 
     public boolean hasCollectionLimit() {
@@ -81,7 +120,7 @@ public record CloseEvidence(
                 durationMicros,
                 deadlineMicros,
                 reader.readInt(),
-                reader.readBoolean(),
+                reader.readByte(),
                 collectionLimitMicros,
                 missingCount);
     }
@@ -95,6 +134,6 @@ public record CloseEvidence(
         if (hasMissingCount()) {
             writer.writeExtensionMarker().writeNumber(missingCount);
         }
-        writer.writeNumber(silentCount).writeBoolean(failover);
+        writer.writeNumber(silentCount).writeByte(disturbanceMask);
     }
 }

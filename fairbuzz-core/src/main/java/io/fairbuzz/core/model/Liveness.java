@@ -7,7 +7,7 @@ public enum Liveness {
     SILENT,
     /** The requested probe has timed out, on a node without another player who could show that the node's path works. */
     TIMED_OUT_ALONE,
-    /** The requested probe has timed out while the node heard its other players. */
+    /** The requested probe has timed out while the node received frames from its other players. */
     TIMED_OUT;
 
     public boolean isTimedOut() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A validated question body.
  *
+ * @param correctChoices empty if the host grades the answers
  * @param allowedPlayers the only players who may answer, unless they are in {@code excludedPlayers}. Null allows every player, and
  *     an empty list none
  * @param bodyHash lowercase hex hash of the canonical request body; equal hashes identify a retry
@@ -24,8 +25,33 @@ public record QuestionSettings(
         List<String> excludedPlayers,
         @Nullable List<String> allowedPlayers,
         String bodyHash,
-        @Nullable Withholding withholding)
+        @Nullable Withholding withholding,
+        Scoring scoring)
         implements Encodable {
+    /** Creates settings with exact grading and without points. */
+    public QuestionSettings(
+            String promptJson,
+            long answerWindowMicros,
+            long minReactionMicros,
+            @Nullable List<String> correctChoices,
+            @Nullable CloseAfter closeAfter,
+            List<String> excludedPlayers,
+            @Nullable List<String> allowedPlayers,
+            String bodyHash,
+            @Nullable Withholding withholding) {
+        this(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                bodyHash,
+                withholding,
+                Scoring.DEFAULT);
+    }
+
     /** Creates settings whose ruling is published at once. */
     public QuestionSettings(
             String promptJson,
@@ -45,7 +71,8 @@ public record QuestionSettings(
                 excludedPlayers,
                 allowedPlayers,
                 bodyHash,
-                null);
+                null,
+                Scoring.DEFAULT);
     }
 
     /** Creates settings without an allowlist. */
@@ -90,7 +117,8 @@ public record QuestionSettings(
                 excluded,
                 allowed,
                 newBodyHash,
-                withholding);
+                withholding,
+                scoring);
     }
 
     public QuestionSettings withWithholding(Withholding added) {
@@ -103,7 +131,47 @@ public record QuestionSettings(
                 excludedPlayers,
                 allowedPlayers,
                 bodyHash,
-                added);
+                added,
+                scoring);
+    }
+
+    public QuestionSettings withScoring(Scoring newScoring) {
+        return new QuestionSettings(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                bodyHash,
+                withholding,
+                newScoring);
+    }
+
+    public boolean isGradedByHost() {
+        return scoring.grading() == Grading.HOST;
+    }
+
+    /** Returns null if the question has no correct choices. */
+    public @Nullable AnswerKey findAnswerKey() {
+        return correctChoices == null ? null : new AnswerKey(scoring.grading(), correctChoices);
+    }
+
+    /** Returns null unless the question belongs to a show. */
+    public @Nullable ShowLink getShowLink() {
+        return withholding == null ? null : withholding.show();
+    }
+
+    /** Returns the ID of the room or show whose standings count this question of {@code roomId}, or null if it has no points. */
+    public @Nullable String findStandingsId(String roomId) {
+        ShowLink link = getShowLink();
+        return scoring.points() == null ? null : link == null ? roomId : link.showId();
+    }
+
+    /** Returns whether the ruling is withheld until the host or a show releases it. */
+    public boolean awaitsRelease() {
+        return withholding != null && withholding.untilRelease();
     }
 
     /** Also omits the hash, against which each possible choice could be tested. */
@@ -116,7 +184,9 @@ public record QuestionSettings(
                 closeAfter,
                 excludedPlayers,
                 allowedPlayers,
-                "");
+                "",
+                null,
+                scoring);
     }
 
     public QuestionSettings withAllowlist(Allowlist allowlist) {
@@ -134,7 +204,7 @@ public record QuestionSettings(
 
     /** Returns the protocol version that a reader of these settings needs. */
     public int getProtocolVersion() {
-        return withholding == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+        return withholding == null && scoring.equals(Scoring.DEFAULT) ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
     }
 
     /** Returns about the most heap that a replica needs for these settings, as if each list element had its maximum size. */
@@ -146,9 +216,10 @@ public record QuestionSettings(
 
     public static QuestionSettings read(BinaryReader reader) {
         Withholding withholding = reader.skipExtensionMarker() ? Withholding.read(reader) : null;
-
+        String promptJson = reader.readString();
+        Scoring scoring = reader.skipExtensionMarker() ? Scoring.read(reader) : Scoring.DEFAULT;
         return new QuestionSettings(
-                reader.readString(),
+                promptJson,
                 reader.readLong(),
                 reader.readLong(),
                 reader.readOptional(source -> source.readList(BinaryReader::readString)),
@@ -156,7 +227,8 @@ public record QuestionSettings(
                 reader.readList(BinaryReader::readString),
                 reader.skipExtensionMarker() ? reader.readList(BinaryReader::readString) : null,
                 reader.readHex(),
-                withholding);
+                withholding,
+                scoring);
     }
 
     @Override
@@ -165,8 +237,11 @@ public record QuestionSettings(
             writer.writeExtensionMarker().writeValue(withholding);
         }
         List<String> choices = correctChoices;
-        writer.writeString(promptJson)
-                .writeNumber(answerWindowMicros)
+        writer.writeString(promptJson);
+        if (!scoring.equals(Scoring.DEFAULT)) {
+            writer.writeExtensionMarker().writeValue(scoring);
+        }
+        writer.writeNumber(answerWindowMicros)
                 .writeNumber(minReactionMicros)
                 .writeOptional(choices == null ? null : target -> target.writeStrings(choices))
                 .writeOptional(closeAfter)

@@ -74,8 +74,9 @@ public record RecoveryPlan(
         historyLost |= rule.isGrowthPossible()
                 && !hasLeader
                 && listUnprovenDisks(reports, false).stream().anyMatch(survivors::contains);
-        // A replica that was being added or removed can hold more than any surviving member.
-        boolean membersChange = quorumLost || (historyLost && !survivors.contains(best.nodeId()));
+        // A replica that was being added or removed can hold more than any surviving member. It then votes for none of
+        // them.
+        boolean membersChange = quorumLost || ((historyLost || !hasLeader) && !survivors.contains(best.nodeId()));
         if (membersChange) {
             survivors.add(best.nodeId());
         }
@@ -94,7 +95,7 @@ public record RecoveryPlan(
                     ResetEpochs.createResetTerm(maxTerm, random),
                     survivorList);
         }
-        Set<String> unlistedNodes = new TreeSet<>(reset == null && !quorumLost ? waitingNodes : survivors);
+        Set<String> unlistedNodes = new TreeSet<>(reset == null && !membersChange ? waitingNodes : survivors);
         unlistedNodes.removeAll(peerNodes);
         if (!unlistedNodes.isEmpty()) {
             return createRefusal("--peers lacks the running members " + unlistedNodes);

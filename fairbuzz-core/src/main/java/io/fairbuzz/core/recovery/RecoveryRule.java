@@ -57,7 +57,7 @@ public final class RecoveryRule {
         return List.copyOf(nodesToAsk);
     }
 
-    /** Adds the sender of a Raft message, which may be a member that the local disk has never heard of. */
+    /** Adds the sender of a Raft message, which may be a member that the local disk does not list. */
     public void addNodeToAsk(String nodeId) {
         nodesToAsk.add(nodeId);
     }
@@ -242,7 +242,7 @@ public final class RecoveryRule {
     }
 
     /**
-     * Initial members that no log has heard of may be newer than every reported log, as when removed replicas return
+     * Initial members that no log lists may be newer than every reported log, as when removed replicas return
      * together with a member's empty disk. Without a leader to confirm the log, they must report as well.
      */
     private List<List<String>> listPossibleMemberSets(ReplicaReport best, Collection<ReplicaReport> reports) {

@@ -182,11 +182,11 @@ public sealed interface GatewayMessage extends Encodable {
     }
 
     /** Covers all connections of the gateway's node, in lower bounds on the primary's clock. Needs protocol version 4. */
-    record ReportActivity(long heardAt, long lostAt) implements GatewayMessage {
+    record ReportActivity(long lastRoundTripAt, long lostAt) implements GatewayMessage {
         static ReportActivity read(BinaryReader reader) {
-            long heardAt = reader.readLong();
+            long lastRoundTripAt = reader.readLong();
             reader.readLong();
-            return new ReportActivity(heardAt, reader.readLong());
+            return new ReportActivity(lastRoundTripAt, reader.readLong());
         }
 
         /** No connection has this handle. */
@@ -199,7 +199,7 @@ public sealed interface GatewayMessage extends Encodable {
         public void write(BinaryWriter writer) {
             // Release 0.4.0 reads the time of a departure in between.
             writer.writeByte(57)
-                    .writeNumber(heardAt)
+                    .writeNumber(lastRoundTripAt)
                     .writeNumber(RemoteReading.NONE)
                     .writeNumber(lostAt);
         }
@@ -239,6 +239,25 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
+    /** The gateway sent no prompt of {@code question} before {@code sentEarliest}, on the primary's clock. Needs protocol version 5. */
+    record ReportFirstPrompt(int handle, int question, long sentEarliest) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(235).writeNumber(handle).writeNumber(question).writeNumber(sentEarliest);
+        }
+    }
+
+    /**
+     * Follows a replayed {@link Join}. The primary of the previous term opened {@code question}, and sent it to no gateway before
+     * {@code startedEarliest}, on the receiver's clock. Needs protocol version 5.
+     */
+    record ReportFanOut(int handle, int question, long startedEarliest) implements GatewayMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(236).writeNumber(handle).writeNumber(question).writeNumber(startedEarliest);
+        }
+    }
+
     /** The {@code join} of a connection that began as a standby. Needs protocol version 5. */
     record JoinStandby(Join join) implements GatewayMessage {
         @Override
@@ -263,17 +282,12 @@ public sealed interface GatewayMessage extends Encodable {
     /**
      * The connection's liveness has changed. Needs protocol version 5.
      *
-     * @param question that of the last {@link PrimaryMessage.Probe}
      * @param confirmedRuling the last question whose ruling the client is known to have received here, or 0
      */
-    record ReportLiveness(int handle, Liveness liveness, int question, int confirmedRuling) implements GatewayMessage {
+    record ReportLiveness(int handle, Liveness liveness, int confirmedRuling) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(132)
-                    .writeNumber(handle)
-                    .writeEnum(liveness)
-                    .writeNumber(question)
-                    .writeNumber(confirmedRuling);
+            writer.writeByte(132).writeNumber(handle).writeEnum(liveness).writeNumber(confirmedRuling);
         }
     }
 
@@ -317,10 +331,10 @@ public sealed interface GatewayMessage extends Encodable {
                 }
                 yield new JoinStandby(join);
             }
+            case 235 -> new ReportFirstPrompt(reader.readInt(), reader.readInt(), reader.readLong());
+            case 236 -> new ReportFanOut(reader.readInt(), reader.readInt(), reader.readLong());
             case 131 -> new Promote(reader.readInt());
-            case 132 ->
-                new ReportLiveness(
-                        reader.readInt(), reader.readEnum(Liveness.values()), reader.readInt(), reader.readInt());
+            case 132 -> new ReportLiveness(reader.readInt(), reader.readEnum(Liveness.values()), reader.readInt());
             case 133 -> new ReportScriptRoundTrip(reader.readInt(), reader.readLong());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

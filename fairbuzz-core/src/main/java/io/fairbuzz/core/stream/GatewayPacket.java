@@ -54,6 +54,19 @@ public sealed interface GatewayPacket extends Encodable {
         }
     }
 
+    /**
+     * Tells a replica that clients of this gateway have extended timeouts. Needs protocol version 5.
+     *
+     * @param pingExtensionMicros by how much the node's longest ping interval exceeds the usual maximum
+     * @param soleConnectionExtensionMicros the same for a player without a standby, which only an overload raises above 0
+     */
+    record ExtendedTimeouts(long pingExtensionMicros, long soleConnectionExtensionMicros) implements GatewayPacket {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(201).writeNumber(pingExtensionMicros).writeNumber(soleConnectionExtensionMicros);
+        }
+    }
+
     /** Travels from a replica to its primary, which copies it into the log as a {@code MarkClock} record. */
     record ClockReading(long clockId, long reading) implements GatewayPacket {
         @Override
@@ -112,6 +125,7 @@ public sealed interface GatewayPacket extends Encodable {
                         new ClockReading(reader.readLong(), reader.readLong()),
                         reader.readList(AgeBounds::read));
             case 30 -> Batch.read(reader, true);
+            case 201 -> new ExtendedTimeouts(reader.readLong(), reader.readLong());
             default -> throw reader.createTagError(GatewayPacket.class);
         };
     }

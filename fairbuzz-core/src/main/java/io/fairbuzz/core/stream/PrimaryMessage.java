@@ -5,6 +5,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.EarlierSessions;
+import io.fairbuzz.core.model.HostMessage;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.OutcomeNotice;
@@ -13,6 +14,8 @@ import io.fairbuzz.core.model.QuestionRecap;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.Standing;
+import io.fairbuzz.core.model.StandingsSummary;
 import io.fairbuzz.core.model.WaitProgress;
 import io.fairbuzz.core.timing.RemoteReading;
 import java.util.List;
@@ -205,11 +208,40 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
+    record StandingRecipient(int handle, int rank, long points) implements Encodable {
+        static StandingRecipient read(BinaryReader reader) {
+            return new StandingRecipient(reader.readInt(), reader.readInt(), reader.readLong());
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeNumber(handle).writeNumber(rank).writeNumber(points);
+        }
+    }
+
+    /** Follows a log record of protocol version 5, so every gateway reads it. */
+    record Standings(StandingsSummary summary, List<Standing> top, List<StandingRecipient> recipients)
+            implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(220).writeValue(summary).writeList(top).writeList(recipients);
+        }
+    }
+
     /** Follows a log record of protocol version 3, so every gateway reads it. */
     record Media(MediaAnnouncement announcement, List<Integer> handles) implements PrimaryMessage {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(70).writeValue(announcement).writeNumber(handles.size());
+            handles.forEach(writer::writeNumber);
+        }
+    }
+
+    /** Follows a log record of protocol version 5, so every gateway reads it. */
+    record Message(HostMessage message, List<Integer> handles) implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(235).writeValue(message).writeNumber(handles.size());
             handles.forEach(writer::writeNumber);
         }
     }
@@ -225,14 +257,13 @@ public sealed interface PrimaryMessage extends Encodable {
     /**
      * Has the gateway ping the connection, and report its next frame or its timeout. Needs protocol version 5.
      *
-     * @param question the open question, or 0
      * @param superseded whether the client has joined anew, and may have abandoned this standby. Its timeouts then prove nothing
      *     until its next frame
      */
-    record Probe(int handle, int question, boolean superseded) implements PrimaryMessage {
+    record Probe(int handle, boolean superseded) implements PrimaryMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(130).writeNumber(handle).writeNumber(question).writeBoolean(superseded);
+            writer.writeByte(130).writeNumber(handle).writeBoolean(superseded);
         }
     }
 
@@ -241,6 +272,14 @@ public sealed interface PrimaryMessage extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(131).writeString(roomId).writeValue(progress);
+        }
+    }
+
+    /** Tells a main connection whether its player has a responsive standby. A join starts without one. Needs protocol version 5. */
+    record StandbyState(int handle, boolean available) implements PrimaryMessage {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(140).writeNumber(handle).writeBoolean(available);
         }
     }
 
@@ -261,8 +300,15 @@ public sealed interface PrimaryMessage extends Encodable {
             case 47 -> Resume.read(reader, EarlierSessions.read(reader));
             case 57 -> new RequestPings();
             case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
-            case 130 -> new Probe(reader.readInt(), reader.readInt(), reader.readBoolean());
+            case 235 -> new Message(HostMessage.read(reader), reader.readList(BinaryReader::readInt));
+            case 130 -> new Probe(reader.readInt(), reader.readBoolean());
             case 131 -> new Progress(reader.readString(), WaitProgress.read(reader));
+            case 140 -> new StandbyState(reader.readInt(), reader.readBoolean());
+            case 220 ->
+                new Standings(
+                        StandingsSummary.read(reader),
+                        reader.readList(Standing::read),
+                        reader.readList(StandingRecipient::read));
             default -> throw reader.createTagError(PrimaryMessage.class);
         };
     }

@@ -3,6 +3,7 @@ package io.fairbuzz.core.timing;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.ProbeEvidence;
@@ -12,7 +13,7 @@ import io.fairbuzz.core.model.ProbeEvidence;
  *
  * @param maxRoundTripMicros {@link Durations#UNKNOWN} if the player may have had the prompt earlier on another connection
  * @param resumed whether the connection joined after the question had opened
- * @param disturbed whether a disturbance touched the connection after the prompt
+ * @param disturbanceMask the {@link Disturbance}s of the connection after the prompt. Release 0.4.0 reads this byte as a boolean
  * @param gatewayDelayMicros from the gateway's first prompt of the question to this connection's
  * @param fanOutDelayMicros the longest possible time from the start of the primary's fan-out to this connection's prompt.
  *     It is {@link Durations#UNKNOWN} before protocol version 3, which encodes none of the last three fields
@@ -26,15 +27,15 @@ public record AnswerTiming(
         long stoppedMicros,
         ProbeEvidence probes,
         boolean resumed,
-        boolean disturbed,
+        int disturbanceMask,
         long gatewayDelayMicros,
         long fanOutDelayMicros,
         boolean promptStalled)
         implements Encodable {
 
     /** For an answer on a connection that has not had the prompt. */
-    public static final AnswerTiming UNMEASURED = new AnswerTiming(
-            Durations.UNKNOWN, 0, 0, 0, 0, ProbeEvidence.NONE, true, false, 0, Durations.UNKNOWN, false);
+    public static final AnswerTiming UNMEASURED =
+            new AnswerTiming(Durations.UNKNOWN, 0, 0, 0, 0, ProbeEvidence.NONE, true, 0, 0, Durations.UNKNOWN, false);
 
     /**
      * Adds the primary's observations. The question's age bounds a round trip whose first prompt no gateway can name.
@@ -49,6 +50,7 @@ public record AnswerTiming(
             minAgeMicros = Math.min(minAgeMicros, maxAgeMicros);
         }
         long wallMicros = maxRoundTripMicros;
+        long queuedMicros = 0;
         if (wallMicros == Durations.UNKNOWN || rejoined) {
             wallMicros = maxAgeMicros;
         } else if (age.inherited()) {
@@ -56,6 +58,9 @@ public record AnswerTiming(
             wallMicros = Math.max(wallMicros, minAgeMicros);
             if (ReactionBounds.exceedsRoundTrip(reactionMicros, wallMicros)) {
                 wallMicros = resumed ? maxAgeMicros : computeRoomPromptAgeMicros(age, context.getLatestArrival());
+            } else if (context.rejoinExcluded()) {
+                queuedMicros = computeQueuedMicros(reactionMicros, wallMicros);
+                wallMicros -= queuedMicros;
             }
         }
         long minMicros = resumed ? Math.max(minRoundTripMicros, minAgeMicros) : minRoundTripMicros;
@@ -67,7 +72,9 @@ public record AnswerTiming(
             // The gateway has not measured the prompt delay, so the round trip includes it.
             wallMicros = Math.max(wallMicros, maxAgeMicros);
         }
-        long promptDelayMillis = computePromptDelayMillis(wallMicros, context.exclusiveMicros());
+        long promptDelayMillis = Math.max(
+                computePromptDelayMillis(wallMicros, context.exclusiveMicros()), Math.ceilDiv(queuedMicros, 1000));
+        boolean stalled = promptStalled && DelayFlags.isPromptStalled(fanOutDelayMicros, context.zoneRoundTripMicros());
         ProbeEvidence credited = limitUsualRoundTrip(context.otherRoundTripMicros());
         return new AnswerEvidence(
                 wallMicros,
@@ -77,15 +84,24 @@ public record AnswerTiming(
                 Durations.toMillis(allowanceMicros),
                 Durations.toMillis(stoppedMicros),
                 Durations.toMillis(DelayFlags.computeUnexplainedMicros(
-                        reactionMicros, wallMicros, minMicros, promptStalled ? promptDelayMillis * 1000 : 0, credited)),
+                        reactionMicros, wallMicros, minMicros, stalled ? promptDelayMillis * 1000 : 0, credited)),
                 resumed || rejoined,
-                disturbed || context.shardDisturbed(),
+                (disturbanceMask | context.disturbanceMask()) != 0,
                 false,
                 credited,
                 promptDelayMillis,
-                promptStalled,
+                stalled,
                 disqualified,
                 true);
+    }
+
+    /**
+     * Returns the part of an inherited question's {@code ageMicros} for which the prompt waited in its gateway. As without a failover,
+     * that is a prompt delay and no unexplained time, unless the player has rejoined.
+     */
+    private long computeQueuedMicros(long reactionMicros, long ageMicros) {
+        long queuedMicros = promptStalled ? 0 : Math.clamp(fanOutDelayMicros, 0, ageMicros - maxRoundTripMicros);
+        return ReactionBounds.exceedsRoundTrip(reactionMicros, ageMicros - queuedMicros) ? 0 : queuedMicros;
     }
 
     /** Counts from the room's first prompt, unless that would refuse the answer: a new session's timer may start at the commit. */
@@ -96,7 +112,7 @@ public record AnswerTiming(
     }
 
     private static long computeRoomPromptAgeMicros(QuestionAge age, long arrivedAt) {
-        return age.getMaxMicros(arrivedAt - age.promptDelays().getRoomDelayMicros());
+        return age.getMaxMicros(arrivedAt - age.getRoomDelayMicros());
     }
 
     /** The prompt may have been read on a faster connection, so the answer's own does not explain its whole round trip. */
@@ -113,6 +129,11 @@ public record AnswerTiming(
         }
         long delayMicros = Math.max(gatewayDelayMicros, Math.max(0, fanOutDelayMicros) - exclusiveMicros);
         return Math.ceilDiv(Math.max(0, delayMicros + maxRoundTripMicros - wallMicros), 1000);
+    }
+
+    /** Returns the {@link io.fairbuzz.core.model.JudgedAnswer#disturbanceMask} that {@code protocolVersion} can log. */
+    public int collectDisturbances(AnswerContext context, int protocolVersion) {
+        return protocolVersion >= NodeProtocol.VERSION_5 ? disturbanceMask | context.disturbanceMask() : 0;
     }
 
     /** Returns whether the round trip is known and at least {@code reactionMicros}. */
@@ -133,7 +154,7 @@ public record AnswerTiming(
                 reader.readLong(),
                 ProbeEvidence.read(reader),
                 reader.readBoolean(),
-                reader.readBoolean(),
+                reader.readByte(),
                 hasPromptDelays ? reader.readLong() : 0,
                 hasPromptDelays ? reader.readLong() : Durations.UNKNOWN,
                 hasPromptDelays && reader.readBoolean());
@@ -148,7 +169,7 @@ public record AnswerTiming(
                 .writeNumber(stoppedMicros)
                 .writeValue(probes)
                 .writeBoolean(resumed)
-                .writeBoolean(disturbed);
+                .writeByte(disturbanceMask);
         if (hasPromptDelays()) {
             writer.writeNumber(gatewayDelayMicros)
                     .writeNumber(fanOutDelayMicros)

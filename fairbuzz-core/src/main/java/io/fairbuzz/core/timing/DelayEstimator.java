@@ -4,7 +4,8 @@ import io.fairbuzz.core.model.RoomSettings;
 
 /**
  * Predicts one connection's link delay from a decaying peak of its round trips. A spike above the link's base
- * round trip counts many times over, because links that spike also stall for seconds (journal/deadline-policy.md).
+ * round trip counts many times over, because links that spike also stall for seconds
+ * (journal/decisions/deadline-policy.md).
  *
  * <p>A sample is an interval, which a server pause widens. The peak takes its lower bound and the base its upper bound,
  * so a pause of any length cannot raise the prediction. The caller keeps the interval narrow with the kernel's arrival

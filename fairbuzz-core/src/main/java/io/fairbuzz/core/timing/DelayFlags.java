@@ -22,13 +22,31 @@ public final class DelayFlags {
      */
     public static final long CUTOFF_HOLD_MICROS = 2 * TOLERANCE_MICROS;
 
-    /** A question that takes longer from the primary to a gateway has met a fault. A shorter time is ordinary load. */
+    /** A question that takes longer from the primary to a gateway in its zone has met a fault. A shorter time is ordinary load. */
     public static final long MAX_PROMPT_TRANSIT_MICROS = 200_000;
 
     /** The most by which a usual round trip exceeds the link's shortest one. */
     public static final long MAX_USUAL_JITTER_MICROS = 25_000;
 
+    /** Bounds what a cluster's distances can explain. */
+    private static final long MAX_ZONE_ROUND_TRIP_MICROS = 200_000;
+
+    /** The root's commit, the reading of the part's clock, the request to the part with that reading's error, and the part's commit. */
+    private static final int SHOW_OPENING_ROUND_TRIP_COUNT = 4;
+
     private DelayFlags() {}
+
+    /** Returns whether {@code delayMicros} after the primary's fan-out is a fault. That bound contains one round trip to the gateway. */
+    static boolean isPromptStalled(long delayMicros, long zoneRoundTripMicros) {
+        return delayMicros > MAX_PROMPT_TRANSIT_MICROS + Math.min(zoneRoundTripMicros, MAX_ZONE_ROUND_TRIP_MICROS);
+    }
+
+    /** Returns whether {@code delayMicros} from a show's opening to a room's fan-out is a fault. */
+    public static boolean isShowOpeningStalled(long delayMicros, long zoneRoundTripMicros) {
+        return delayMicros
+                > MAX_PROMPT_TRANSIT_MICROS
+                        + SHOW_OPENING_ROUND_TRIP_COUNT * Math.min(zoneRoundTripMicros, MAX_ZONE_ROUND_TRIP_MICROS);
+    }
 
     /** Returns what a slow link adds to {@link #CUTOFF_HOLD_MICROS}: one round trip can be an eighth shorter than the usual one. */
     public static long computeExtraHoldMicros(long usualRoundTripMicros) {
@@ -69,6 +87,19 @@ public final class DelayFlags {
         long usualMicros = probes == null ? 0 : Math.min(probes.usualRoundTripMicros(), MAX_DELAY_MICROS);
         return Math.max(
                 0, Math.max(maxRoundTripMicros, minRoundTripMicros) + promptStallMicros - reactionMicros - usualMicros);
+    }
+
+    /** Returns {@code judged} with the flag that its margin to {@code nextReactionMicros} gives it. An erased answer keeps its flag. */
+    public static JudgedAnswer flagAnswer(JudgedAnswer judged, long nextReactionMicros) {
+        if (judged.evidence().isErased()) {
+            return judged;
+        }
+        // Negative past the collection limit, where a faster player may have been told to pass.
+        long marginMicros = nextReactionMicros - judged.answer().reactionMicros();
+        if (!judged.evidence().collectsSuccessors()) {
+            marginMicros = Math.max(0, marginMicros);
+        }
+        return judged.withUnexplainedDelay(isFlagged(computeUnexplainedMicros(judged), marginMicros));
     }
 
     public static boolean isFlagged(long unexplainedMicros, long marginMicros) {

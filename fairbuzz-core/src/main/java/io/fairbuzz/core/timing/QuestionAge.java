@@ -63,6 +63,11 @@ public record QuestionAge(
         return openedEarliest == null || delayMicros == null ? RemoteReading.NONE : openedEarliest + delayMicros;
     }
 
+    /** Returns a time from {@link #openedEarliest} within which nobody was prompted. */
+    public long getRoomDelayMicros() {
+        return promptDelays.getRoomDelayMicros(openedEarliest);
+    }
+
     public boolean hasBothBounds() {
         return openedEarliest != null && measured;
     }

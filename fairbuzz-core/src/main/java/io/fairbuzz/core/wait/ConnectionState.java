@@ -31,6 +31,9 @@ public class ConnectionState {
     /** The shortest round trip to the client's script, which is reported at the close. */
     public long scriptRoundTripMicros = Timeouts.SLOW_LINK_MICROS;
 
+    /** Whether the gateway of this main connection was last told that the player has a responsive standby. */
+    public boolean standbyAnnounced;
+
     boolean standby;
     /** Whether the page's script has stopped although its path works. */
     boolean away;
@@ -38,13 +41,15 @@ public class ConnectionState {
     int expiredQuestion;
 
     Liveness liveness = Liveness.RESPONSIVE;
-    /** The question that was open at the probe which has timed out, or 0. */
-    int timedOutQuestion;
 
     protected ConnectionState(boolean standby, boolean away) {
         this.joinedAsStandby = standby;
         this.standby = standby;
         this.away = away;
+    }
+
+    public final boolean isResponsiveStandby() {
+        return standby && liveness == Liveness.RESPONSIVE;
     }
 
     public final boolean isStandby() {

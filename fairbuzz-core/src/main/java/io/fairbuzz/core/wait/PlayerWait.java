@@ -25,6 +25,8 @@ public final class PlayerWait<C extends ConnectionState> {
     boolean sessionHadStandby;
     long disconnectedAt;
     long standbyEndedAt = Long.MIN_VALUE;
+    /** Whether the last standby was closed for its silence, of which the client may not know. */
+    boolean standbyClosedByTimeout;
 
     // The reconnect timeout. A join does not end it, because the client may have abandoned that join; a frame does.
     boolean running;
@@ -114,16 +116,12 @@ public final class PlayerWait<C extends ConnectionState> {
         return endedStandbyTimedOut || connections.stream().anyMatch(ConnectionState::isStandby);
     }
 
-    /**
-     * Returns whether every connection's probe has timed out, at least one on a node that heard other players.
-     *
-     * @param question the probes of open connections count only if it was open at the time; 0 accepts any
-     */
-    boolean hasTimedOutEverywhere(int question) {
+    /** Returns whether every connection's probe has timed out, at least one on a node that received frames from other players. */
+    boolean hasTimedOutEverywhere() {
         boolean confirmed = endedTimeoutConfirmed;
         for (int index = 0; index < connections.size(); index++) {
             ConnectionState connection = getConnection(index);
-            if (!connection.liveness.isTimedOut() || (question != 0 && connection.timedOutQuestion != question)) {
+            if (!connection.liveness.isTimedOut()) {
                 return false;
             }
             confirmed |= connection.liveness == Liveness.TIMED_OUT;
@@ -131,7 +129,7 @@ public final class PlayerWait<C extends ConnectionState> {
         return confirmed;
     }
 
-    void forgetEndedProbes() {
+    void clearEndedProbes() {
         endedStandbyTimedOut = false;
         endedTimeoutConfirmed = false;
     }

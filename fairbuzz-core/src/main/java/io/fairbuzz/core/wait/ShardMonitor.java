@@ -1,10 +1,12 @@
 package io.fairbuzz.core.wait;
 
 import io.fairbuzz.core.model.DisconnectReason;
+import io.fairbuzz.core.model.Liveness;
 import io.fairbuzz.core.stream.GatewayStatus;
 import io.fairbuzz.core.timing.PathClock;
+import io.fairbuzz.core.timing.SilenceCensus;
 import io.fairbuzz.core.timing.SilenceMonitor;
-import io.fairbuzz.core.timing.SilenceMonitor.Reception;
+import io.fairbuzz.core.timing.SilenceMonitor.TrafficState;
 import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.core.wait.ConnectionState.CloseCause;
 import java.util.HashSet;
@@ -42,18 +44,21 @@ public final class ShardMonitor {
     final PathClock serviceClock;
     /** Also stops while the primary's node takes no joins, and during an outage. */
     final PathClock clock;
-    /** Also stops whenever no client is heard. */
-    final PathClock hearingClock;
+    /** Also stops whenever no client traffic arrives. */
+    final PathClock clientTrafficClock;
 
     final PathConfirmation confirmation;
+    final AnnouncedTimeouts announcedTimeouts;
 
     /** The last time at which many connections were reset or silent. */
     long alarmAt = Long.MIN_VALUE;
+    /** The last of those times at which a client may have had no working node to join. */
+    long joinAlarmAt = Long.MIN_VALUE;
     /** The last of those times at which they were reset. */
     long massResetAt = Long.MIN_VALUE;
     /** The last time at which another node was frozen or cut off. */
     long peerUnresponsiveAt = Long.MIN_VALUE;
-    /** The last time at which no client was heard although the last one had not departed. */
+    /** The last time at which no client traffic arrived although the last one had not departed. */
     long lastClientSilentAt = Long.MIN_VALUE;
 
     /** When each player's main connection was reset, within {@link Timeouts#MASS_DISCONNECT_MICROS} of the latest. Oldest first. */
@@ -74,9 +79,9 @@ public final class ShardMonitor {
     private int standbyJoinCount;
     private long checkedAt;
     // The last round trip and the last loss of a client, on this node or any node with a connection of the shard.
-    private long heardAt;
+    private long lastRoundTripAt;
     private long lostAt = Long.MIN_VALUE;
-    /** The last event that no single player can cause. If no client has been heard since, there is an outage. */
+    /** The last event that no single player can cause. If no client traffic has arrived since, there is an outage. */
     private long outageSignAt = Long.MIN_VALUE;
 
     private @Nullable PlayerWait<?> lastLostPlayer;
@@ -84,7 +89,7 @@ public final class ShardMonitor {
     private boolean departed;
     /** When several players last owed a replica's node a reply. */
     private long replicaSilentAt = Long.MIN_VALUE;
-    /** The last such time after the loss of a player, unless a replica's node has heard a client since. */
+    /** The last such time after the loss of a player, unless a replica's node has received client traffic since. */
     private long replicasStalledAt = Long.MIN_VALUE;
 
     private long nodeFaultAt = Long.MIN_VALUE / 2;
@@ -94,16 +99,18 @@ public final class ShardMonitor {
     private long joinsBlockedAt = Long.MIN_VALUE;
 
     /** A new primary follows a failover that ends at {@code now}. See {@link #haveClientsDeparted} for {@code followsDeparture}. */
-    public ShardMonitor(PathClock serviceClock, boolean followsDeparture, long now) {
+    public ShardMonitor(
+            PathClock serviceClock, AnnouncedTimeouts announcedTimeouts, boolean followsDeparture, long now) {
+        this.announcedTimeouts = announcedTimeouts;
         this.serviceClock = serviceClock;
         this.clock = new PathClock(serviceClock);
-        this.hearingClock = new PathClock(clock);
+        this.clientTrafficClock = new PathClock(clock);
         this.evidenceClock = new PathClock(serviceClock);
         this.confirmation = new PathConfirmation(clock, now);
         this.followsDeparture = followsDeparture;
         this.departed = followsDeparture;
         this.checkedAt = now;
-        this.heardAt = now;
+        this.lastRoundTripAt = now;
         serviceClock.recordDisturbance(now - Timeouts.ASSUMED_FAILOVER_MICROS, now);
     }
 
@@ -111,11 +118,11 @@ public final class ShardMonitor {
         presentPlayerCount += count;
     }
 
-    /** Records a node's {@link SilenceMonitor#getHeardAt} and {@link SilenceMonitor#getLostAt}, on this clock. */
-    public void recordActivity(long clientHeardAt, long clientLostAt) {
-        heardAt = Math.max(heardAt, clientHeardAt);
+    /** Records a node's {@link SilenceMonitor#getLastRoundTripAt} and {@link SilenceMonitor#getLostAt}, on this clock. */
+    public void recordActivity(long clientRoundTripAt, long clientLostAt) {
+        lastRoundTripAt = Math.max(lastRoundTripAt, clientRoundTripAt);
         lostAt = Math.max(lostAt, clientLostAt);
-        confirmation.recordConfirmation(clientHeardAt);
+        confirmation.recordConfirmation(clientRoundTripAt);
     }
 
     /** Returns whether clients are to be pinged, because a timeout is about to end. */
@@ -148,28 +155,35 @@ public final class ShardMonitor {
             clock.recordDisturbance(checkedAt, now);
             evidenceClock.recordDisturbance(checkedAt, now);
         }
-        boolean clientHeard = false;
-        boolean replicaHearing = false;
+        boolean hasClientTraffic = false;
+        boolean replicaHasTraffic = false;
+        boolean replicaWorking = false;
         if (local != null) {
-            recordActivity(local.getHeardAt(), local.getLostAt());
-            replicaHearing = recordReception(local.getReception(), true, now);
-            clientHeard = replicaHearing && (replaced || !local.isDraining());
+            recordActivity(local.getLastRoundTripAt(), local.getLostAt());
+            replicaHasTraffic = recordTrafficState(local.getTrafficState(), true, now);
+            hasClientTraffic = replicaHasTraffic && (replaced || !local.isDraining());
+            replicaWorking = local.getTrafficState() == TrafficState.NORMAL && local.isAcceptingJoins(now);
         }
-        boolean nodeHearing = replicaHearing;
+        boolean nodeHasTraffic = replicaHasTraffic;
         for (StreamStatus stream : streams) {
             GatewayStatus status = stream.status();
-            boolean hearing = recordReception(status.reception(), stream.replica(), now);
-            clientHeard |= hearing && isAccepting(status);
-            nodeHearing |= hearing;
-            replicaHearing |= hearing && stream.replica();
+            boolean hasTraffic = recordTrafficState(status.trafficState(), stream.replica(), now);
+            hasClientTraffic |= hasTraffic && isAccepting(status);
+            nodeHasTraffic |= hasTraffic;
+            replicaHasTraffic |= hasTraffic && stream.replica();
+            replicaWorking |= stream.replica() && status.trafficState() == TrafficState.NORMAL && isAccepting(status);
             if (status.delayingJoins()
                     || status.delayingPrompts()
-                    || status.reception().isAlarm()) {
+                    || status.trafficState().isAlarm()) {
                 evidenceClock.recordDisturbance(status.delayingJoins() ? checkedAt : now, now);
             }
         }
-        checkReplicas(replicaHearing, now);
-        checkOutage(clientHeard, nodeHearing, now);
+        // A client dials the primary's node first and then the other replicas' nodes, so one slow node elsewhere blocks
+        // no join.
+        boolean localAlarm = local != null && local.getTrafficState().isAlarm();
+        joinAlarmAt = localAlarm || (alarmAt == now && !replicaWorking) ? now : joinAlarmAt;
+        checkReplicas(replicaHasTraffic, now);
+        checkOutage(hasClientTraffic, nodeHasTraffic, now);
         checkJoins(node.peerUnresponsive(), now);
         checkedAt = now;
     }
@@ -186,9 +200,10 @@ public final class ShardMonitor {
         standbyJoinCount -= connection.joinedAsStandby ? 1 : 0;
     }
 
-    /** Records that {@code wait} has no main connection any more. */
-    void recordDisconnect(PlayerWait<?> wait, CloseCause cause, long now) {
-        if (!cause.mayEndSession()) {
+    /** Records that {@code wait} has no main connection any more. A page that closes a silent connection had lost it before. */
+    void recordDisconnect(PlayerWait<?> wait, ConnectionState connection, long now) {
+        CloseCause cause = connection.closeCause;
+        if (!cause.mayEndSession() || (!connection.standby && connection.liveness != Liveness.RESPONSIVE)) {
             outageSignAt = wait.equals(lastLostPlayer) ? outageSignAt : Math.max(outageSignAt, lastLostPlayerAt);
             lastLostPlayer = wait;
             lastLostPlayerAt = now;
@@ -201,14 +216,14 @@ public final class ShardMonitor {
         while (resetTimesByPlayer.firstEntry().getValue() < now - Timeouts.MASS_DISCONNECT_MICROS) {
             unmarkedResets.remove(resetTimesByPlayer.pollFirstEntry().getKey());
         }
-        if (resetTimesByPlayer.size() >= SilenceMonitor.getAlarmThreshold(presentPlayerCount)) {
-            alarmAt = now;
+        if (resetTimesByPlayer.size() >= SilenceCensus.getAlarmThreshold(presentPlayerCount)) {
+            recordResetAlarm(now);
             outageSignAt = now;
             massResetAt = now;
             evidenceClock.recordDisturbance(now, now);
             markMassReset(now);
         } else if (connectionCount == 0 && cause == CloseCause.RESET) {
-            alarmAt = now;
+            recordResetAlarm(now);
         }
     }
 
@@ -252,6 +267,11 @@ public final class ShardMonitor {
         return missingPlayers.contains(wait) ? joinsBlockedAt : Long.MIN_VALUE;
     }
 
+    private void recordResetAlarm(long now) {
+        alarmAt = now;
+        joinAlarmAt = now;
+    }
+
     private void recordMissingConnections(long now) {
         if (now - nodeFaultAt > Timeouts.REJOIN_MICROS) {
             nodeFaultAt = now;
@@ -273,18 +293,18 @@ public final class ShardMonitor {
     }
 
     /** Returns whether the node hears clients. */
-    private boolean recordReception(Reception reception, boolean replica, long now) {
-        alarmAt = reception.isAlarm() ? now : alarmAt;
-        if (reception == Reception.NONE) {
+    private boolean recordTrafficState(TrafficState trafficState, boolean replica, long now) {
+        alarmAt = trafficState.isAlarm() ? now : alarmAt;
+        if (trafficState == TrafficState.NONE) {
             outageSignAt = now;
             replicaSilentAt = replica ? now : replicaSilentAt;
         }
-        return reception == Reception.NORMAL || reception == Reception.PARTIAL;
+        return trafficState == TrafficState.NORMAL || trafficState == TrafficState.PARTIAL;
     }
 
     /** A welcome may name no other endpoint than the replicas, so their stall is an outage even if another node hears clients. */
-    private void checkReplicas(boolean hearing, long now) {
-        if (hearing) {
+    private void checkReplicas(boolean hasTraffic, long now) {
+        if (hasTraffic) {
             replicasStalledAt = Long.MIN_VALUE;
         } else if (replicaSilentAt > now - Timeouts.SLOW_LINK_MICROS
                 && lastLostPlayerAt > now - 2 * Timeouts.RECONNECT_ALLOWANCE_MICROS) {
@@ -295,23 +315,27 @@ public final class ShardMonitor {
         }
     }
 
-    private void checkOutage(boolean clientHeard, boolean nodeHearing, long now) {
-        boolean unheard = !clientHeard && presentPlayerCount > 0;
+    private void checkOutage(boolean hasClientTraffic, boolean nodeHasTraffic, long now) {
+        boolean trafficMissing = !hasClientTraffic && presentPlayerCount > 0;
+        if (trafficMissing && !missingPlayers.isEmpty()) {
+            // The last client was lost before the players of a node fault could return.
+            outageSignAt = Math.max(outageSignAt, lostAt);
+        }
         // A node that still hears clients but takes no joins is at fault too.
-        boolean outage = unheard && (outageSignAt >= heardAt || nodeHearing);
-        long unheardSince = Math.min(checkedAt, heardAt);
-        if (unheard) {
+        boolean outage = trafficMissing && (outageSignAt >= lastRoundTripAt || nodeHasTraffic);
+        long trafficMissingSince = Math.min(checkedAt, lastRoundTripAt);
+        if (trafficMissing) {
             evidenceClock.recordDisturbance(checkedAt, now);
-            hearingClock.recordDisturbance(unheardSince, now);
-            lastClientSilentAt = outage || lostAt >= heardAt ? now : lastClientSilentAt;
+            clientTrafficClock.recordDisturbance(trafficMissingSince, now);
+            lastClientSilentAt = outage || lostAt >= lastRoundTripAt ? now : lastClientSilentAt;
         }
         if (outage) {
-            clock.recordDisturbance(unheardSince, now);
-        } else if (!clientHeard) {
+            clock.recordDisturbance(trafficMissingSince, now);
+        } else if (!hasClientTraffic) {
             confirmation.recordConfirmation(now); // No round trip will be reported.
         }
         // The silence of a remaining connection may yet prove to be an outage.
-        departed = unheard && !outage && connectionCount == 0;
+        departed = trafficMissing && !outage && connectionCount == 0;
     }
 
     /**
@@ -321,7 +345,7 @@ public final class ShardMonitor {
     private void checkJoins(boolean peerUnresponsive, long now) {
         peerUnresponsiveAt = peerUnresponsive ? now : peerUnresponsiveAt;
         int usualCount = Math.max(
-                SilenceMonitor.getAlarmThreshold(presentPlayerCount) - 1,
+                SilenceCensus.getAlarmThreshold(presentPlayerCount) - 1,
                 1 + (presentPlayerCount - standbyJoinCount) / PLAYERS_PER_USUAL_DEPARTURE);
         if (now - nodeFaultAt < Timeouts.MAX_PRESUMED_FAULT_MICROS
                 && (peerUnresponsive || missingPlayers.size() > Math.max(usualCount, returnedCount))) {

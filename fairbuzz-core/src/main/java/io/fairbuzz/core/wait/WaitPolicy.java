@@ -17,8 +17,11 @@ import java.util.function.BooleanSupplier;
  * CLOSED      ended by the page                     2 s + 15 round trips; 7.3 s if a proxy or a client without a standby may rejoin
  * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; as CLOSED if both were reset without a fault
  * NODE_FAULT  ended with their gateway or primary   8.2 s, or longer while joins look blocked; 4.6 s if the standby's probe times out
- * away        none of the above                     not at all
+ * away        none of the above                     not at all; for the first 1.1 s of a question within 8.2 s of a silence
  * </pre>
+ *
+ * <p>A large gateway extends its clients' timeouts. While one does, LOST lasts 8.2 s beside a silent standby, and NODE_FAULT
+ * at least 10.2 s.
  *
  * <p>Gateways time the probes, because only they know how far they have read their sockets. The other timeouts run on the
  * {@link ShardMonitor}'s clock, end only after some client has completed a later round trip, and are extended by a presumed
@@ -30,6 +33,9 @@ public final class WaitPolicy {
 
     /** A page load and a join take 7 round trips. The others cover a handoff of 2 s on a link of 80 ms. */
     private static final int RELOAD_ROUND_TRIP_COUNT = 15;
+
+    /** For a join's way from its gateway to the primary. */
+    private static final long RETURN_MARGIN_MICROS = 100_000;
 
     private final RoomSettings settings;
     private final ShardMonitor monitor;
@@ -51,7 +57,37 @@ public final class WaitPolicy {
     /** Returns whether a timely answer to {@code question} may still arrive. */
     public boolean isAwaited(PlayerWait<?> wait, int question) {
         return (wait.running && wait.settledQuestion != question)
-                || (wait.hasAwaitedConnection(question) && !isUnreachable(wait, question));
+                || (wait.hasAwaitedConnection(question) && !isUnreachable(wait));
+    }
+
+    /**
+     * Returns whether the probes have timed out so shortly before {@code openedAt} that the client may be about to notice
+     * the silence and dial. If it joins within {@link #getReturnMicros} of the opening, its link has delayed the question little.
+     */
+    public boolean mayReturn(PlayerWait<?> wait, long openedAt) {
+        return wait.silentAt > openedAt - reconnectMicros && isUnreachable(wait);
+    }
+
+    public long getReturnMicros() {
+        return settings.minAllowanceMicros() + RETURN_MARGIN_MICROS;
+    }
+
+    /** Returns the rule by which a player is no longer awaited. */
+    public TimeoutCause findTimeoutCause(PlayerWait<?> wait) {
+        if (wait.hasAwaitedConnection(-1) && !wait.isHedging()) {
+            return TimeoutCause.DEADLINE;
+        }
+        if (!wait.rejoinExpected && isUnreachable(wait)) {
+            return TimeoutCause.SILENT;
+        }
+        if (wait.cutShort || wait.blockedAt > wait.startedAt) {
+            return TimeoutCause.PRESUMED_FAULT;
+        }
+        return switch (wait.cause) {
+            case CLOSED -> TimeoutCause.CLOSED;
+            case LOST -> TimeoutCause.LOST;
+            case NODE_FAULT -> TimeoutCause.NODE_FAULT;
+        };
     }
 
     /** Returns whether the player has gone by their own act, so that a new primary must not count them as lost with a node. */
@@ -87,7 +123,7 @@ public final class WaitPolicy {
         wait.sessionHadStandby |= connection.standby;
         wait.cutShort = false;
         wait.probeDue = true;
-        wait.forgetEndedProbes();
+        wait.clearEndedProbes();
         if (!connection.standby) {
             wait.cause = Cause.LOST;
         }
@@ -124,8 +160,12 @@ public final class WaitPolicy {
         }
         wait.probeDue |= !connection.standby && !timedOut;
         wait.standbyEndedAt = connection.standby ? now : wait.standbyEndedAt;
+        wait.standbyClosedByTimeout =
+                connection.standby ? closeCause == CloseCause.TIMEOUT : wait.standbyClosedByTimeout;
         boolean spare = connection.standby && (wait.hasMainConnection() || wait.cause == Cause.CLOSED);
-        if (replaced || spare || connection.away || (timedOut && isUnreachable(wait, 0))) {
+        // A client that has lost its main connection dials without awaiting the close of a silent standby.
+        spare |= connection.standby && closeCause == CloseCause.TIMEOUT && wait.running;
+        if (replaced || spare || connection.away || (timedOut && isUnreachable(wait))) {
             return;
         }
         int settledQuestion = wait.running ? 0 : connection.expiredQuestion;
@@ -141,7 +181,7 @@ public final class WaitPolicy {
         if (nodeFault) {
             monitor.recordNodeFault(now);
         } else if (!wait.hasMainConnection()) {
-            monitor.recordDisconnect(wait, closeCause, now);
+            monitor.recordDisconnect(wait, connection, now);
         }
     }
 
@@ -159,21 +199,18 @@ public final class WaitPolicy {
         startTimeout(wait, Cause.LOST, reconnectMicros, now);
         wait.rejoinExpected = true;
         wait.probeDue = true;
-        wait.forgetEndedProbes();
+        wait.clearEndedProbes();
     }
 
-    /** {@code question} is that of the probe to which a timeout refers. */
-    public void recordLiveness(
-            PlayerWait<?> wait, ConnectionState connection, Liveness liveness, int question, long now) {
+    public void recordLiveness(PlayerWait<?> wait, ConnectionState connection, Liveness liveness, long now) {
         if (liveness == Liveness.RESPONSIVE) {
-            wait.forgetEndedProbes();
+            wait.clearEndedProbes();
             recordFrame(wait, Timeouts.NEVER);
         } else if (connection.liveness == Liveness.RESPONSIVE) {
             wait.probeDue = true;
             wait.silentAt = now;
         }
         connection.liveness = liveness;
-        connection.timedOutQuestion = question;
     }
 
     /** Sets the question whose deadline has passed on {@code connection}; 0 withdraws that. */
@@ -185,9 +222,9 @@ public final class WaitPolicy {
         connection.away = away;
     }
 
-    /** Records a frame of {@code heardAt}. Its client has no answer that waits for a connection which had ended by then. */
-    public void recordFrame(PlayerWait<?> wait, long heardAt) {
-        wait.running &= wait.hasSessionEnded() || heardAt <= wait.startedAt;
+    /** Records a frame of {@code frameAt}. Its client has no answer that waits for a connection which had ended by then. */
+    public void recordFrame(PlayerWait<?> wait, long frameAt) {
+        wait.running &= wait.hasSessionEnded() || frameAt <= wait.startedAt;
     }
 
     /**
@@ -199,6 +236,11 @@ public final class WaitPolicy {
         boolean due = (wait.probeDue || renewed) && wait.isHedging() && isProbeConclusive(wait);
         wait.probeDue = false;
         if (due) {
+            if (!wait.running && isStandbyAlone(wait)) {
+                // The silence of one connection proves no departure, and the client is replacing its main connection.
+                startTimeout(wait, wait.cause, reconnectMicros, now);
+                wait.rejoinExpected = true;
+            }
             wait.silentAt = now;
             for (ConnectionState connection : wait.connections) {
                 connection.liveness = connection.liveness.isTimedOut() ? connection.liveness : Liveness.SILENT;
@@ -219,7 +261,7 @@ public final class WaitPolicy {
             delayMicros = computeCheckDelay(wait, computeReconnectMicros(wait, maxPresumedMicros, now), now);
             wait.running = delayMicros > 0;
         }
-        monitor.setDisconnected(wait, wait.running && wait.connections.isEmpty() && !isUnreachable(wait, 0));
+        monitor.setDisconnected(wait, wait.running && wait.connections.isEmpty() && !isUnreachable(wait));
         return wait.running ? now + delayMicros : Timeouts.NEVER;
     }
 
@@ -231,7 +273,7 @@ public final class WaitPolicy {
     /** Returns the time until the next check of the budget that counts from {@code since}, or 0 if it has ended. */
     public long checkBudget(PlayerWait<?> wait, long budgetMicros, long since, long maxPresumedMicros, long now) {
         long presumedMicros =
-                budgetMicros - monitor.hearingClock.getElapsedMicros(Math.max(since, wait.blockedAt), now);
+                budgetMicros - monitor.clientTrafficClock.getElapsedMicros(Math.max(since, wait.blockedAt), now);
         long remainingMicros = budgetMicros - monitor.clock.getElapsedMicros(since, now);
         return monitor.confirmation.checkWait(
                 limitPresumption(wait, remainingMicros, presumedMicros, maxPresumedMicros), now);
@@ -259,7 +301,7 @@ public final class WaitPolicy {
         }
         if (wait.hasAwaitedConnection(-1) && !wait.isHedging()) {
             endAt = Math.max(endAt, cutoffAt + settings.maxLinkDelayMicros());
-        } else if (wait.hasAwaitedConnection(-1) && !isUnreachable(wait, 0)) {
+        } else if (wait.hasAwaitedConnection(-1) && !isUnreachable(wait)) {
             long timeoutMicros = isProbeConclusive(wait)
                     ? Timeouts.getProbeTimeoutMicros(settings, standbyEnabled.getAsBoolean())
                     : settings.maxLinkDelayMicros() + reconnectMicros;
@@ -268,12 +310,18 @@ public final class WaitPolicy {
         return Math.max(0, Math.max(endAt, cutoffAt) - now);
     }
 
+    /** Returns whether the main connection has ended, and the standby's probe has not timed out. */
+    private static boolean isStandbyAlone(PlayerWait<?> wait) {
+        return !wait.hasMainConnection()
+                && wait.connections.stream().anyMatch(connection -> !connection.liveness.isTimedOut());
+    }
+
     private boolean isProbeConclusive(PlayerWait<?> wait) {
         return !standbyEnabled.getAsBoolean() || wait.hasStandby();
     }
 
-    private boolean isUnreachable(PlayerWait<?> wait, int question) {
-        return wait.hasTimedOutEverywhere(question) && isProbeConclusive(wait);
+    private boolean isUnreachable(PlayerWait<?> wait) {
+        return wait.hasTimedOutEverywhere() && isProbeConclusive(wait);
     }
 
     /** Returns the timeout that follows the end of {@code connection}. */
@@ -314,7 +362,7 @@ public final class WaitPolicy {
     }
 
     private void recordPresumedFault(PlayerWait<?> wait) {
-        long faultAt = Math.max(monitor.alarmAt, monitor.findBlockedTime(wait));
+        long faultAt = Math.max(monitor.joinAlarmAt, monitor.findBlockedTime(wait));
         if (wait.running && wait.connections.isEmpty() && faultAt > wait.startedAt) {
             wait.blockedAt = faultAt;
             wait.massReset |= wait.cause == Cause.CLOSED && monitor.massResetAt > wait.startedAt;
@@ -322,9 +370,7 @@ public final class WaitPolicy {
     }
 
     private long computeCheckDelay(PlayerWait<?> wait, long remainingMicros, long now) {
-        return !wait.rejoinExpected && isUnreachable(wait, 0)
-                ? 0
-                : monitor.confirmation.checkWait(remainingMicros, now);
+        return !wait.rejoinExpected && isUnreachable(wait) ? 0 : monitor.confirmation.checkWait(remainingMicros, now);
     }
 
     /** Returns the rest of the running timeout, which is negative by the time since its end. */
@@ -332,27 +378,43 @@ public final class WaitPolicy {
         long rejoinMicros = Timeouts.REJOIN_MICROS + extensionMicros;
         long elapsedMicros = monitor.clock.getElapsedMicros(wait.startedAt, now);
         boolean closed = wait.cause == Cause.CLOSED;
-        if (!closed && isUnreachable(wait, 0)) {
+        long minMicros = !closed && monitor.announcedTimeouts.areExtended(now) ? computeExtendedMicros(wait, now) : 0;
+        if (!closed && isUnreachable(wait)) {
             // The client of a frozen node sees no reset, and must first notice the silence.
-            return (monitor.peerUnresponsiveAt >= wait.startedAt ? reconnectMicros : rejoinMicros) - elapsedMicros;
+            boolean frozen = monitor.peerUnresponsiveAt >= wait.startedAt;
+            long frozenMicros = reconnectMicros + monitor.announcedTimeouts.pingExtensionMicros.getValue(now);
+            return Math.max(frozen ? frozenMicros : rejoinMicros, minMicros) - elapsedMicros;
         }
-        long timeoutMicros = wait.massReset ? 2 * reconnectMicros : wait.timeoutMicros;
+        long timeoutMicros = Math.max(wait.massReset ? 2 * reconnectMicros : wait.timeoutMicros, minMicros);
         if (closed && monitor.peerUnresponsiveAt >= wait.startedAt) {
             timeoutMicros += reconnectMicros; // A proxy may pass the new page's first attempt to that node.
         }
         long presumedMicros = timeoutMicros - elapsedMicros;
         if (isOutagePresumable(wait)) {
-            presumedMicros = timeoutMicros - monitor.hearingClock.getElapsedMicros(wait.startedAt, now);
+            presumedMicros = timeoutMicros - monitor.clientTrafficClock.getElapsedMicros(wait.startedAt, now);
         }
         if (wait.blockedAt > wait.startedAt) {
-            long restartedMicros = monitor.alarmAt > wait.startedAt ? reconnectMicros : rejoinMicros;
+            long restartedMicros = monitor.joinAlarmAt > wait.startedAt ? reconnectMicros : rejoinMicros;
             presumedMicros =
                     Math.max(presumedMicros, restartedMicros - monitor.clock.getElapsedMicros(wait.blockedAt, now));
         }
         return limitPresumption(wait, timeoutMicros - elapsedMicros, presumedMicros, maxPresumedMicros);
     }
 
-    /** That nobody is heard after every page has closed is no sign of an outage. */
+    /** Returns the shortest timeout for a client with extended timeouts. */
+    private long computeExtendedMicros(PlayerWait<?> wait, long now) {
+        if (wait.cause == Cause.NODE_FAULT) {
+            // A large gateway that is cut off closes nothing, so its client must miss a ping.
+            return reconnectMicros
+                    + Timeouts.MAX_PING_INTERVAL_MICROS
+                    - Timeouts.MIN_PING_INTERVAL_MICROS
+                    + monitor.announcedTimeouts.soleConnectionExtensionMicros.getValue(now);
+        }
+        // The client awaits the promotion of a standby, unless it has seen that one end too.
+        return wait.standbyClosedByTimeout || !wait.connections.isEmpty() ? reconnectMicros : 0;
+    }
+
+    /** That no client traffic arrives after every page has closed is no sign of an outage. */
     private boolean isOutagePresumable(PlayerWait<?> wait) {
         return wait.cause != Cause.CLOSED || monitor.lastClientSilentAt >= wait.startedAt;
     }

@@ -46,6 +46,22 @@ class StoreDigestTest {
         assertThat(listChecksums(0)).isNotEqualTo(listChecksums(1));
     }
 
+    @Test
+    void detectsADifferentValueThatNoBackupHolds() {
+        for (byte[] key : List.of(
+                ArchiveKeys.createWithheldRulingKey(ROOM),
+                ArchiveKeys.createPendingShowQuestionKey(ROOM, 1),
+                ArchiveKeys.createGuestDataKey(ROOM, 2, "Sam"),
+                ArchiveKeys.createJoinCodeKey("0ABCDEFGH"),
+                ArchiveKeys.createRevealKey(ROOM, 1))) {
+            stores.forEach(store -> store.put(key, new byte[] {1}));
+            assertThat(listChecksums(0)).isEqualTo(listChecksums(1));
+            stores.getLast().put(key, new byte[] {2});
+            assertThat(listChecksums(0)).isNotEqualTo(listChecksums(1));
+            stores.getLast().put(key, new byte[] {1});
+        }
+    }
+
     /** Expected to fail: one comparison covers 64 KiB. */
     @Test
     void firstComparisonDetectsAnyDifferentValue() {

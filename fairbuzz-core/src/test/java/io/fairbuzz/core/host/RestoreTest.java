@@ -74,7 +74,7 @@ class RestoreTest {
         restored.saveLiveState();
         restored = new ShardState(restored.getArchive());
         restored.applyRecord(new LogRecord.CloseRoom("open", true));
-        long closePosition = restored.getRulingCount();
+        long closePosition = restored.getFeedLength();
         List<StoredValue> secondBackup = exportValues(restored);
         restored = new ShardState(new Archive(new MemoryStore()));
         importPage("b", 0, true, secondBackup);
@@ -84,7 +84,7 @@ class RestoreTest {
         restored.applyRecord(new LogRecord.DeleteRoom("closed", true));
         assertThat(((HostReply.FeedPage) readFeed(0)).events())
                 .map(ListedEvent::position)
-                .containsExactly(1L, 2L, 3L, closePosition, restored.getRulingCount());
+                .containsExactly(1L, 2L, 3L, closePosition, restored.getFeedLength());
         assertThat(((HostReply.FeedPage) readFeed(3)).events()).hasSize(2);
         assertThat(readFeed(4)).isEqualTo(new HostReply.CursorNotInBackup(3));
         assertThat(readFeed(closePosition + 1)).isEqualTo(new HostReply.CursorNotInBackup(closePosition));

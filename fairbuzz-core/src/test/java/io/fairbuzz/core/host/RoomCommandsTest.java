@@ -325,6 +325,11 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Override
+    public void sendRequest(int shard, HostRequest request, Consumer<HostReply> onReply) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public int getProtocolVersion() {
         return NodeProtocol.VERSION_4;
     }
@@ -353,7 +358,12 @@ class RoomCommandsTest implements PrimaryControl {
     }
 
     @Override
-    public void announceMedia(String roomId) {}
+    public void sendAnnouncements(String roomId) {}
+
+    @Override
+    public void runAfterStandings(String roomId, Runnable action) {
+        action.run();
+    }
 
     @Override
     public void closeOpenQuestion(String roomId, int question) {}

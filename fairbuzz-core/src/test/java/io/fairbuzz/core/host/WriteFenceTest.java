@@ -11,7 +11,7 @@ class WriteFenceTest {
 
     @Test
     void refusesEveryEarlierWriteToThePlayerButNoneToAnother() {
-        assertThat(fence.admitCommand(fence.issueToken(), new HostRequest.SetBan("r", "ana", null)))
+        assertThat(admitCommand(fence.issueToken(), new HostRequest.SetBan("r", "ana", null)))
                 .isTrue();
 
         assertThat(List.<HostRequest>of(
@@ -19,28 +19,25 @@ class WriteFenceTest {
                         new HostRequest.SetBan("r", "ana", null),
                         new HostRequest.RemovePlayer("r", "ana"),
                         new HostRequest.ReserveTokens("r", 2, List.of("bo", "ana"))))
-                .noneMatch(command -> fence.admitCommand(earlyToken, command));
-        assertThat(fence.admitCommand(earlyToken, new HostRequest.RemovePlayer("r", "bo")))
+                .noneMatch(command -> admitCommand(earlyToken, command));
+        assertThat(admitCommand(earlyToken, new HostRequest.RemovePlayer("r", "bo")))
                 .isTrue();
     }
 
     @Test
     void invitationsFenceARemovalButNotEachOther() {
         for (int index = 0; index <= WriteFence.MAX_TARGET_COUNT; index++) {
-            assertThat(fence.admitCommand(
-                            earlyToken, new HostRequest.ReserveTokens("r", 2, List.of("p" + index, "ana"))))
+            assertThat(admitCommand(earlyToken, new HostRequest.ReserveTokens("r", 2, List.of("p" + index, "ana"))))
                     .isTrue();
         }
-        assertThat(fence.admitCommand(earlyToken, new HostRequest.RemovePlayer("r", "ana")))
+        assertThat(admitCommand(earlyToken, new HostRequest.RemovePlayer("r", "ana")))
                 .isFalse();
     }
 
     @Test
     void admitsOneAttemptToCloseOrDeleteForEachToken() {
-        assertThat(fence.admitCommand(earlyToken, new HostRequest.CloseRoom("r")))
-                .isTrue();
-        assertThat(fence.admitCommand(earlyToken, new HostRequest.DeleteRoom("r")))
-                .isFalse();
+        assertThat(admitCommand(earlyToken, new HostRequest.CloseRoom("r"))).isTrue();
+        assertThat(admitCommand(earlyToken, new HostRequest.DeleteRoom("r"))).isFalse();
     }
 
     @Test
@@ -56,5 +53,9 @@ class WriteFenceTest {
         }
         assertThat(fence.admitWrite(earlyToken, "target0")).isFalse();
         assertThat(fence.admitWrite(fence.issueToken(), "target0")).isTrue();
+    }
+
+    private boolean admitCommand(FencingToken token, HostRequest command) {
+        return fence.admitCommands(token, List.of(command));
     }
 }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The effects of records that only a primary of protocol version 2 or 3 wrote. Stored logs still hold them. */
+/** The effects of records that only a primary of an earlier protocol version wrote. Stored logs still hold them. */
 class EarlierRecordsTest {
     private static final String ROOM = "r0-0123456789abcdef";
     private static final QuestionSettings.CloseAfter FIRST_BUZZ = new QuestionSettings.CloseAfter(1, 0);
@@ -41,10 +41,23 @@ class EarlierRecordsTest {
 
         assertThat(loadRuling().outcome().getWinnerId()).isEqualTo("first");
         assertThat(loadRuling().lateWinners()).containsExactly(new LateWinner("second", 250_000));
-        assertThat(state.getRulingCount()).as("feed position").isEqualTo(1);
+        assertThat(state.getFeedLength()).as("feed position").isEqualTo(1);
         disqualifyPlayer("first");
-        assertThat(state.getRulingCount()).as("feed position").isEqualTo(2);
+        assertThat(state.getFeedLength()).as("feed position").isEqualTo(2);
         assertThat(archive.getLateWinners().listWinners(ROOM, 1)).isEmpty();
+    }
+
+    /** Release 0.4.0 applies the same records, and tolerates a reaction time of only 20 ms above the round trip. */
+    @ParameterizedTest
+    @CsvSource({"4, 20, 2", "4, 21, 1", "4, 34, 1", "5, 34, 2", "5, 35, 1"})
+    void lateAnswerHasTheToleranceOfItsRulingsVersion(int version, int excessMillis, int expectedPosition) {
+        openQuestion(null);
+        bindAnswer(version, "first", 300, 0, null);
+        ruleQuestion(version, CloseEvidence.Reason.DEADLINE);
+
+        bindAnswer(version, "second", 250, -excessMillis, RefusalReason.LATE);
+
+        assertThat(state.getFeedLength()).as("feed position").isEqualTo(expectedPosition);
     }
 
     @Test
@@ -126,7 +139,7 @@ class EarlierRecordsTest {
     private void ruleQuestion(int version, CloseEvidence.Reason reason) {
         Question question = state.findRoom(ROOM).getOpenQuestion();
         long limitMicros = version == 2 ? Durations.UNKNOWN : question.getCollectionLimitMicros();
-        var close = new CloseEvidence(reason, 1, 1, 0, false, limitMicros, CloseEvidence.UNKNOWN_COUNT);
+        var close = new CloseEvidence(reason, 1, 1, 0, 0, limitMicros, version < 5 ? CloseEvidence.UNKNOWN_COUNT : 0);
         String digest = RankingBuilder.computeRanking(ROOM, question, reason, Ranking.FORMAT)
                 .getShared()
                 .summary()

@@ -5,13 +5,14 @@ import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.MemoryStore;
 import java.util.zip.CRC32;
 
-/** Applies log entries as a follower does. {@code tools/log-fixture} also compiles this class against an earlier release. */
+/** Applies log entries as a follower does. {@code tools/log-fixture} also compiles this class. */
 public final class LogReplayer {
     /** In a fixture, replaces the effects and the checksum of an entry whose apply threw. That ends its history. */
     public static final String THREW = "threw";
 
     private final MemoryStore store = new MemoryStore();
     private ShardState state = new ShardState(new Archive(store));
+    private long appliedIndex;
 
     public ShardState getState() {
         return state;
@@ -20,7 +21,9 @@ public final class LogReplayer {
     /** Returns one digit for each record of {@code entry}: 1 if it took effect, and otherwise 0. */
     public String applyEntry(byte[] entry) {
         StringBuilder effects = new StringBuilder();
+        state.setEntryTime(LogEntry.readTime(entry));
         LogEntry.decode(entry).records().forEach(record -> effects.append(state.applyRecord(record) ? '1' : '0'));
+        state.getArchive().getJournal().finishEntry(++appliedIndex);
         return effects.toString();
     }
 

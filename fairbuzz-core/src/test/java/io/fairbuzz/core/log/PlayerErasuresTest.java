@@ -56,6 +56,9 @@ class PlayerErasuresTest {
 
                 assertThat(readOutcome(actual))
                         .as("seed=%d disqualified=%s", seed, disqualified)
+                        .usingRecursiveComparison()
+                        // An erased answer has no measurements from which a later judgement could derive a gain.
+                        .ignoringFields("margin.maxGainMicros")
                         .isEqualTo(expectedOutcome);
                 erasedSuccessorCount +=
                         playerIds.subList(0, playerIds.size() / 2).contains(expectedOutcome.getWinnerId()) ? 1 : 0;
@@ -203,8 +206,8 @@ class PlayerErasuresTest {
 
     private static void ruleQuestion(ShardState state) {
         Question question = state.findRoom(ROOM).getOpenQuestion();
-        var close = new CloseEvidence(
-                CloseEvidence.Reason.DEADLINE, 1, 1, 0, false, question.getCollectionLimitMicros(), 0);
+        var close =
+                new CloseEvidence(CloseEvidence.Reason.DEADLINE, 1, 1, 0, 0, question.getCollectionLimitMicros(), 0);
         String digest = RankingBuilder.computeRanking(ROOM, question, close.reason(), Ranking.FORMAT)
                 .getShared()
                 .summary()

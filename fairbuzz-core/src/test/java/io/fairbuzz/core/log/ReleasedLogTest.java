@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Replays the logs that {@code tools/log-fixture} took from releases 0.3.0 and 0.4.0. Each record must have the effect, and each snapshot the
+ * Replays the logs that {@code tools/log-fixture} took from releases 0.3.0 to 0.5.0. Each record must have the effect, and each snapshot the
  * bytes, that it had there, or replicas diverge in an upgrade. An entry whose apply threw there must apply.
  */
 class ReleasedLogTest {
@@ -26,6 +26,7 @@ class ReleasedLogTest {
             Path.of(System.getProperty("log.fixture", "src/test/resources/release-0.3.0-logs.txt.gz"));
 
     private static final Path FORMAT_4_FIXTURE_FILE = Path.of("src/test/resources/release-0.4.0-logs.txt.gz");
+    private static final Path FORMAT_5_FIXTURE_FILE = Path.of("src/test/resources/release-0.5.0-logs.txt.gz");
 
     enum ActionAfterEntry {
         NONE,
@@ -53,6 +54,7 @@ class ReleasedLogTest {
     void replayStoresTheSameBytes(ActionAfterEntry action) throws IOException {
         List<List<AppliedEntry>> histories = new ArrayList<>(readHistories(FIXTURE_FILE));
         histories.addAll(readHistories(FORMAT_4_FIXTURE_FILE));
+        histories.addAll(readHistories(FORMAT_5_FIXTURE_FILE));
         for (int historyIndex = 0; historyIndex < histories.size(); historyIndex++) {
             List<AppliedEntry> history = histories.get(historyIndex);
             int lastAppliedIndex = history.size() - (history.getLast().hasThrown() ? 2 : 1);
@@ -80,17 +82,7 @@ class ReleasedLogTest {
 
     @Test
     void everyRecordTypeOfTheReleaseTakesEffect() throws IOException {
-        Set<Class<?>> effectiveTypes = new HashSet<>();
-        for (AppliedEntry entry :
-                readHistories(FIXTURE_FILE).stream().flatMap(List::stream).toList()) {
-            List<LogRecord> records = LogEntry.decode(entry.getBytes()).records();
-            for (int index = 0; index < records.size() && !entry.hasThrown(); index++) {
-                if (entry.effects().charAt(index) == '1' || records.get(index) instanceof LogRecord.ConfirmLeadership) {
-                    effectiveTypes.add(records.get(index).getClass());
-                }
-            }
-        }
-        assertThat(effectiveTypes)
+        assertThat(listEffectiveTypes(FIXTURE_FILE))
                 .contains(
                         LogRecord.SeatPlayer.class,
                         LogRecord.MarkPresence.class,
@@ -128,6 +120,33 @@ class ReleasedLogTest {
                         .map(record -> Byte.toUnsignedInt(record.encode()[0]))
                         .distinct())
                 .contains(30, 62, 63, 64, 71, 72, 80, 85, 86, 110, 111, 120);
+    }
+
+    @Test
+    void formatFiveFixtureAppliesEveryNewRecordType() throws IOException {
+        assertThat(listEffectiveTypes(FORMAT_5_FIXTURE_FILE))
+                .contains(LogRecord.ShowRecord.class.getPermittedSubclasses())
+                .contains(
+                        LogRecord.ReleaseRuling.class,
+                        LogRecord.MarkArchived.class,
+                        LogRecord.MarkRejoin.class,
+                        LogRecord.SendMessage.class,
+                        LogRecord.SetJoinCode.class,
+                        LogRecord.AddGuest.class);
+    }
+
+    private static Set<Class<?>> listEffectiveTypes(Path file) throws IOException {
+        Set<Class<?>> effectiveTypes = new HashSet<>();
+        for (AppliedEntry entry :
+                readHistories(file).stream().flatMap(List::stream).toList()) {
+            List<LogRecord> records = LogEntry.decode(entry.getBytes()).records();
+            for (int index = 0; index < records.size() && !entry.hasThrown(); index++) {
+                if (entry.effects().charAt(index) == '1' || records.get(index) instanceof LogRecord.ConfirmLeadership) {
+                    effectiveTypes.add(records.get(index).getClass());
+                }
+            }
+        }
+        return effectiveTypes;
     }
 
     private static List<List<AppliedEntry>> readHistories(Path file) throws IOException {

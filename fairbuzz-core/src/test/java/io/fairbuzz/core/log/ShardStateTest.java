@@ -223,7 +223,7 @@ class ShardStateTest {
         assertThat(ranking.getShared().top())
                 .extracting(RankingEntry::reactionMicros)
                 .containsExactly(20L);
-        assertThat(state.getRulingCount()).isOne();
+        assertThat(state.getFeedLength()).isOne();
     }
 
     @Test

@@ -48,7 +48,7 @@ class RecoveryPlanTest {
         state.applyRecord(new LogRecord.CreateRoom("new", new RoomSettings(1, 2)));
         state.applyRecord(new LogRecord.CloseRoom("new", true));
 
-        long position = state.getRulingCount();
+        long position = state.getFeedLength();
         assertThat(position).isGreaterThan(FeedGap.MIN_RESUME_POSITION);
         assertThat(state.getArchive().readFeedItem(position).mayLackJudgements(position))
                 .isFalse();
@@ -74,6 +74,59 @@ class RecoveryPlanTest {
                 createReport("c", 4, new LogPosition(2, 6), new LogPosition(2, 6)));
 
         assertThat(plan.feasible()).isEqualTo(expectedFeasible);
+    }
+
+    /** Node "d" has logged its own removal as the leader. The others still need its vote or that of the lost node. */
+    @Test
+    void removedReplicaWithTheBestLogBecomesAMemberAgain() {
+        List<String> oldMembers = List.of("a", "b", "d");
+        List<ReplicaReport> reports = List.of(
+                new ReplicaReport(
+                        "b",
+                        2,
+                        new LogPosition(2, 8),
+                        MEMBERS,
+                        oldMembers,
+                        List.of(),
+                        List.of(),
+                        null,
+                        Stage.RECOVERED),
+                new ReplicaReport(
+                        "c",
+                        2,
+                        new LogPosition(2, 8),
+                        MEMBERS,
+                        oldMembers,
+                        List.of(),
+                        List.of(),
+                        null,
+                        Stage.RECOVERED),
+                new ReplicaReport(
+                        "d",
+                        2,
+                        new LogPosition(2, 9),
+                        MEMBERS,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        Stage.RECOVERED));
+
+        RecoveryPlan plan = RecoveryPlan.createPlan(reports, List.of("a"), Set.of("b", "c", "d"), oldMembers, random);
+
+        assertThat(plan.newMembers()).containsExactly("b", "c", "d");
+        assertThat(plan.reset()).isNull();
+    }
+
+    @Test
+    void repeatedResetsAdvanceTheEpochAndKeepTheMapVersionExactInADouble() {
+        long term = 1;
+        for (int resetCount = 0; resetCount < 30; resetCount++) {
+            long nextTerm = ResetEpochs.createResetTerm(term, random);
+            assertThat(ResetEpochs.getEpoch(nextTerm)).isGreaterThan(ResetEpochs.getEpoch(term));
+            term = nextTerm;
+        }
+        assertThat(term).isLessThan(1L << 53);
     }
 
     private RecoveryPlan planRecovery(ReplicaReport... reports) {

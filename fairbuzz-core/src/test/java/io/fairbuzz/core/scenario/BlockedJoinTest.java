@@ -68,7 +68,7 @@ class BlockedJoinTest {
         rejoined.sendAnswer(300);
         shard.advanceMillis(200);
 
-        assertThat(shard.getAnswer(1, "other").judged().evidence().failover()).isFalse();
+        assertThat(shard.getAnswer(1, "other").judged().evidence().disturbed()).isFalse();
     }
 
     @Test
@@ -85,7 +85,7 @@ class BlockedJoinTest {
         other.sendAnswer(300);
         shard.advanceMillis(200);
 
-        assertThat(shard.getAnswer(1, "other").judged().evidence().failover()).isFalse();
+        assertThat(shard.getAnswer(1, "other").judged().evidence().disturbed()).isFalse();
     }
 
     @ParameterizedTest
@@ -258,7 +258,7 @@ class BlockedJoinTest {
 
     @ParameterizedTest
     @ValueSource(ints = {20_000, 35_000, 60_000})
-    void stallOfEveryReplicaStopsTheWaitAlthoughAnotherNodeHearsClients(int stallMillis) {
+    void stallOfEveryReplicaStopsTheWaitAlthoughAnotherNodeHasClientTraffic(int stallMillis) {
         stallEveryReplica(stallMillis);
 
         assertWinAfterRejoin();

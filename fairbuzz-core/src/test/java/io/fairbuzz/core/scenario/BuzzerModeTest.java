@@ -156,6 +156,25 @@ class BuzzerModeTest {
         assertOutcome("script", true, false);
     }
 
+    @Test
+    void cutoffFrameOfAStandbyIsHeldFromItsOwnPrompt() {
+        var honest = shard.joinPlayer(shard.gatewayB, "honest");
+        var main = shard.joinPlayer(shard.gatewayA, "script");
+        var standby = shard.joinStandby(shard.gatewayB, "script");
+        shard.advanceMillis(6000);
+        main.silent = true;
+        openBuzzerQuestion(0);
+        shard.runAfter(150, () -> honest.sendAnswer(150));
+        for (int step = 0; step < 1000 && !standby.frames.contains("prompt 1"); step++) {
+            shard.advanceMillis(5);
+        }
+
+        shard.advanceMillis(240);
+        assertThat(standby.frames).endsWith("prompt 1");
+        shard.advanceMillis(20);
+        assertThat(standby.frames).endsWith("cutoff 1150");
+    }
+
     private void openBuzzerQuestion(long trailingMillis) {
         var closeAfter = new QuestionSettings.CloseAfter(1, trailingMillis * 1000);
         shard.openQuestion(1, new QuestionSettings("1", 5_000_000, 100_000, null, closeAfter, List.of(), "00"));

@@ -54,7 +54,7 @@ class CloseCauseTest {
     }
 
     @Test
-    void closeOfTheOnlyPageEndsItsWaitAlthoughNoClientIsHeard() {
+    void closeOfTheOnlyPageEndsItsWaitWithoutClientTraffic() {
         other.session.onClosed(true);
         shard.advanceMillis(1000);
         fastest.session.onGoingAway();
@@ -115,7 +115,7 @@ class CloseCauseTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void reloadAndOneCloseLeaveAWinnerAlthoughNoClientIsHeard(boolean reloadsFirst) {
+    void reloadAndOneCloseLeaveAWinnerWithoutClientTraffic(boolean reloadsFirst) {
         openQuestionAndAnswer();
         shard.advanceMillis(100);
         TestConnection reloaded = reloadsFirst ? reloadPage(other, "other") : null;
@@ -232,7 +232,7 @@ class CloseCauseTest {
     }
 
     @Test
-    void normalCloseOfEveryPlayerGivesUpTheSeatsAlthoughNoClientIsHeard() {
+    void normalCloseOfEveryPlayerGivesUpTheSeatsWithoutClientTraffic() {
         shard.joinPlayer(shard.gatewayA, "neighbor").session.onNormalClose();
         fastest.session.onNormalClose();
         other.session.onNormalClose();

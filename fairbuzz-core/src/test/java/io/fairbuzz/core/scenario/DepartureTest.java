@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** That no client is heard stops a wait, but only for a limited time if the last one has departed. */
+/** That no client traffic arrives stops a wait, but only for a limited time if the last one has departed. */
 class DepartureTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection missing = shard.joinPlayer(shard.gatewayB, "missing");
@@ -257,6 +257,20 @@ class DepartureTest {
         held.session = shard.gatewayB.core.joinPlayer(held, ShardFixture.ROOM, "other", "session-1");
 
         assertWaitHasStopped();
+    }
+
+    @Test
+    void pongThatWaitedInAPausedGatewayDoesNotEndAnOutage() {
+        long arrivedAt = shard.now;
+        other.silent = true;
+        shard.gatewayA.paused = true;
+        missing.session.onClosed(false);
+        shard.advanceMillis(5000);
+        other.session.onPong(other.pingCount, arrivedAt, shard.now);
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(100);
+
+        assertThat(shard.gatewayA.silenceMonitor.getLastRoundTripAt()).isEqualTo(arrivedAt);
     }
 
     @Test

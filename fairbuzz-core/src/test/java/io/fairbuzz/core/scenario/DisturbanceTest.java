@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The clock stops while a player's path is in doubt, and for no longer than that requires. */
+/** The clock stops while a player's path may be faulty, and for no longer than that requires. */
 class DisturbanceTest {
     final ShardFixture shard = new ShardFixture();
     final TestConnection fastest = shard.joinPlayer(shard.gatewayA, "fastest");

@@ -63,9 +63,9 @@ class InheritedAgeTest {
         assertThat(honest.frames).contains("receipt 2500");
     }
 
-    /** The tolerance of a round trip of 20,300 ms is 40 ms. */
+    /** The tolerance of a round trip of 20,300 ms is 54 ms. */
     @ParameterizedTest
-    @CsvSource({"20340, receipt 20340", "20345, refusal EXCEEDS_ROUND_TRIP", "20360, refusal EXCEEDS_ROUND_TRIP"})
+    @CsvSource({"20354, receipt 20354", "20359, refusal EXCEEDS_ROUND_TRIP", "20374, refusal EXCEEDS_ROUND_TRIP"})
     void reportedAgeHasTheOrdinaryTolerance(int reactionMillis, String expectedReply) {
         shard.openQuestion(1, 60_000);
         shard.advanceMillis(20_000);
@@ -85,7 +85,7 @@ class InheritedAgeTest {
     @ParameterizedTest
     @CsvSource({"60060000, 179, 300", "59940000, 300, 419"})
     void driftDuringALongHoldRefusesNoAnswer(long heldMicros, long expectedMinMillis, long expectedMaxMillis) {
-        var context = new AnswerContext(60_300_000, heldMicros, RemoteReading.NONE, true, 0, Long.MAX_VALUE);
+        var context = new AnswerContext(60_300_000, heldMicros, RemoteReading.NONE, 1, 0, Long.MAX_VALUE, false, 0);
         var settings = new QuestionSettings("1", 600_000, 0, null, null, List.of(), "00");
 
         AnswerEvidence evidence = AnswerTiming.UNMEASURED.toEvidence(

@@ -37,17 +37,6 @@ class KnownLimitsTest {
         expectFailure(() -> assertThat(rival.ruling.winner().flags()).isEmpty());
     }
 
-    /** Firefox's {@code resistFingerprinting} can add 33 ms. */
-    @Test
-    void timeFromACoarseClockIsAccepted() {
-        shard.openQuestion(1, 5000);
-        shard.runAfter(300, () -> player.sendAnswer(333));
-        shard.advanceMillis(1000);
-
-        assertThat(player.frames).containsAnyOf("receipt 333", "refusal EXCEEDS_ROUND_TRIP");
-        expectFailure(() -> assertThat(player.frames).contains("receipt 333"));
-    }
-
     @Test
     void playerWhoReadsThePromptOnAFasterLinkIsFlagged() {
         TestConnection secondDevice = shard.joinPlayer(shard.gatewayA, "second-token");

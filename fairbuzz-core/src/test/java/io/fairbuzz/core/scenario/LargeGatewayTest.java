@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LargeGatewayTest {
@@ -34,6 +35,53 @@ class LargeGatewayTest {
         shard.advanceMillis(200);
 
         assertThat(player.ruling.summary().winner()).isEqualTo("player");
+    }
+
+    /** With a fixed limit for each tick, pings stayed postponed until their promise ran out. */
+    @Test
+    void keepsThePingIntervalOfTenThousandConnections() {
+        var spectators = shard.joinSpectators(shard.gatewayA, 10_000);
+        shard.advanceMillis(10_000);
+        spectators.forEach(spectator -> spectator.pingCount = 0);
+        shard.advanceMillis(40_000);
+
+        assertThat(spectators.stream()
+                        .mapToInt(spectator -> spectator.pingCount)
+                        .sum())
+                .isGreaterThan(97_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3999, 4500", "7999, 8500", "12000, 10500"})
+    void pingsAPlayerWithAStandbyLessOften(int neighborCount, int expectedGapMillis) {
+        var neighbors = shard.joinSpectators(shard.gatewayA, neighborCount);
+        var player = shard.joinPlayer(shard.gatewayA, "player");
+        shard.joinStandby(shard.gatewayB, "player");
+        shard.advanceMillis(5_000);
+        assertThat(player.promisedGapMillis).isEqualTo(expectedGapMillis);
+        assertThat(neighbors).allMatch(neighbor -> neighbor.promisedGapMillis == 4_500);
+
+        shard.failOver();
+        shard.advanceMillis(20_000);
+        assertThat(player.promisedGapMillis).isEqualTo(expectedGapMillis);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresTheUsualPingIntervalWhenTheStandbyEnds(boolean duringFailover) {
+        shard.joinSpectators(shard.gatewayA, 10_000);
+        var player = shard.joinPlayer(shard.gatewayA, "player");
+        var standby = shard.joinStandby(shard.gatewayB, "player");
+        while (player.promisedGapMillis == 4_500) {
+            shard.advanceMillis(100);
+        }
+        if (duringFailover) {
+            shard.failOver();
+        }
+        standby.session.onClosed(false);
+        shard.advanceMillis(5_000);
+
+        assertThat(player.promisedGapMillis).isEqualTo(4_500);
     }
 
     @Test

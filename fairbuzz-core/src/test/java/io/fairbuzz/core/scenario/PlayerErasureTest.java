@@ -36,6 +36,8 @@ class PlayerErasureTest {
         assertThat(erased.frames).endsWith("ruling 1 winner=erased RANKED");
         shard.judgeQuestion("erased");
         shard.submitRequest(new HostRequest.SetBan(ROOM, "erased", "reason"));
+        var expectedAttribution =
+                shard.getJudgedRuling(1).judgements().getFirst().attribution();
         var expectedOutcome = shard.getJudgedRuling(1).outcome();
         var expectedAnswer = shard.getAnswer(1, "other");
 
@@ -47,7 +49,8 @@ class PlayerErasureTest {
         assertThat(other.frames).endsWith("close REMOVED");
         assertThat(shard.getJudgedRuling(1).outcome()).isEqualTo(expectedOutcome);
         assertThat(shard.getJudgedRuling(1).judgements())
-                .containsExactly(new StoredJudgement(1, "erased", "[erased]", expectedOutcome));
+                .containsExactly(
+                        new StoredJudgement(1, "erased", "[erased]", expectedOutcome, expectedAttribution, null));
         assertThat(((HostReply.PlayerList) shard.runQuery(new HostRequest.ListPlayers(ROOM, "", 9))).players())
                 .containsExactly(new ListedPlayer("erased", ListedPlayer.Presence.BANNED, "[erased]"));
     }

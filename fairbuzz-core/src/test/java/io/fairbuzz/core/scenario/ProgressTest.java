@@ -29,7 +29,7 @@ class ProgressTest {
         assertThat(player.ruling).isNull();
         shard.advanceMillis(200);
         assertThat(player.ruling).isNotNull();
-        assertThat(player.progress).hasSize(8);
+        assertThat(player.progress).hasSize(6);
     }
 
     @Test
@@ -46,6 +46,23 @@ class ProgressTest {
         shard.advanceMillis(1200);
 
         assertThat(player.ruling).isNotNull();
+    }
+
+    @Test
+    void progressSlowsToOneInFiveSecondsAsAWaitGrows() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 600);
+        player.session.onPass(1, shard.now, shard.now);
+        shard.gatewayA.paused = true;
+        shard.peerUnresponsive = true;
+        shard.advanceMillis(4500);
+        assertThat(player.progress).hasSize(4);
+        shard.advanceMillis(12_500);
+        player.progress.clear();
+
+        shard.advanceMillis(20_000);
+
+        assertThat(player.progress).hasSize(4);
     }
 
     @Test

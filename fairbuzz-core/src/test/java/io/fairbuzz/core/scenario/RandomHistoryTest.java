@@ -3,6 +3,9 @@ package io.fairbuzz.core.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.ChangePages;
+import io.fairbuzz.core.archive.Guest;
+import io.fairbuzz.core.archive.JoinCode;
 import io.fairbuzz.core.archive.KeyRange;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.archive.RoomClaim;
@@ -16,8 +19,12 @@ import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.AnswerKey;
+import io.fairbuzz.core.model.Grading;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.Regrade;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.Scoring;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -30,12 +37,16 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Runs seeded sequences of host requests and player inputs, with held commits, failovers and restarts. No record may throw, every
- * request gets a reply, no write applies twice, and a follower that restarts from its own snapshots ends with the primary's store.
+ * request gets a reply, no write applies twice, and a follower that restarts from its own snapshots ends with the primary's store. So does a
+ * continuous backup of that follower.
  */
 class RandomHistoryTest {
     private static final int SEED_COUNT = Integer.getInteger("history.seeds", 60);
     private static final int STEP_COUNT = 600;
     private static final List<String> PLAYER_IDS = List.of("ana", "ben", "cy", "di");
+
+    /** The fixture's primary has no log indexes. */
+    private static final String JOURNAL_INDEX_KEY = "ba=";
 
     private final Set<Class<?>> effectiveRecordTypes = new HashSet<>();
 
@@ -65,12 +76,16 @@ class RandomHistoryTest {
                         LogRecord.RemovePlayer.class,
                         LogRecord.StartPlayerErasure.class,
                         LogRecord.AnnounceMedia.class,
+                        LogRecord.SendMessage.class,
+                        LogRecord.SetJoinCode.class,
+                        LogRecord.AddGuest.class,
                         LogRecord.MergeRoster.class,
                         LogRecord.CloseRoom.class,
                         LogRecord.DeleteRoom.class,
                         LogRecord.ExpireRoom.class,
                         LogRecord.IdentifiedWrite.class,
-                        LogRecord.RefuseWrite.class);
+                        LogRecord.RefuseWrite.class,
+                        Regrade.class);
     }
 
     private static List<String> dumpStore(MemoryStore store) {
@@ -78,6 +93,17 @@ class RandomHistoryTest {
                 .map(stored -> HexFormat.of().formatHex(stored.key()) + "="
                         + HexFormat.of().formatHex(stored.value()))
                 .toList();
+    }
+
+    private static MemoryStore exportStore(MemoryStore store) {
+        MemoryStore exported = new MemoryStore();
+        Archive archive = new Archive(store);
+        for (var page = archive.exportValues(new byte[0]);
+                !page.isEmpty();
+                page = archive.exportValues(page.getLast().key())) {
+            page.forEach(stored -> exported.put(stored.key(), stored.value()));
+        }
+        return exported;
     }
 
     private final class History {
@@ -90,11 +116,15 @@ class RandomHistoryTest {
         private final Set<String> appliedWrites = new HashSet<>();
         private MemoryStore followerStore = shard.copySnapshot();
         private ShardState follower = new ShardState(new Archive(followerStore));
+        private final MemoryStore continuousBackup = shard.copySnapshot();
+        private long appliedIndex;
+        private long archivedIndex;
 
         History(int seed) {
             random = new Random(seed);
             shard.stepPlayerCount = seed % 2 == 0 ? 2 : shard.stepPlayerCount;
             shard.commitListener = this::applyToFollower;
+            replies.add(shard.submitRequest(new HostRequest.MarkArchived(0)));
         }
 
         void runSteps() {
@@ -106,15 +136,36 @@ class RandomHistoryTest {
                 shard.advanceMillis(100);
             }
             assertThat(replies).filteredOn(reply -> !reply.isDone()).isEmpty();
+            copyChanges();
             follower.saveLiveState();
-            assertThat(dumpStore(followerStore)).isEqualTo(dumpStore(shard.copySnapshot()));
+            assertThat(dumpStore(exportStore(continuousBackup))).isEqualTo(dumpStore(exportStore(followerStore)));
+            assertThat(dumpStore(followerStore).stream().filter(line -> !line.startsWith(JOURNAL_INDEX_KEY)))
+                    .containsExactlyElementsOf(dumpStore(shard.copySnapshot()).stream()
+                            .filter(line -> !line.startsWith(JOURNAL_INDEX_KEY))
+                            .toList());
+        }
+
+        private void copyChanges() {
+            assertThat(follower.getArchive().getJournal().hasChangesAfter(archivedIndex))
+                    .isTrue();
+            var pages = follower.getArchive().captureChanges(archivedIndex).apply(followerStore.copy());
+            for (var page = pages.apply(new byte[0]);
+                    !page.isEmpty();
+                    page = pages.apply(page.getLast().key())) {
+                ChangePages.applyPage(continuousBackup, page);
+            }
+            archivedIndex = appliedIndex;
         }
 
         private void applyToFollower(byte[] entry) {
+            follower.setEntryTime(LogEntry.readTime(entry));
             for (LogRecord record : LogEntry.decode(entry).records()) {
                 if (follower.applyRecord(record)) {
                     effectiveRecordTypes.add(record.getClass());
                     effectiveRecordTypes.add(record.unwrapRecord().getClass());
+                    if (record.unwrapRecord() instanceof LogRecord.Judge judge && judge.regrade() != null) {
+                        effectiveRecordTypes.add(Regrade.class);
+                    }
                     if (record instanceof LogRecord.IdentifiedWrite write) {
                         assertThat(appliedWrites.add(write.toString()))
                                 .as("first effect of %s", write)
@@ -122,7 +173,13 @@ class RandomHistoryTest {
                     }
                 }
             }
+            follower.getArchive().getJournal().finishEntry(++appliedIndex);
+            archivedIndex = Math.max(archivedIndex, 1);
+            if (appliedIndex % 3 == 0) {
+                copyChanges();
+            }
             if (random.nextInt(10) == 0) {
+                copyChanges();
                 follower.saveLiveState();
                 followerStore = followerStore.copy();
                 follower = new ShardState(new Archive(followerStore));
@@ -169,6 +226,9 @@ class RandomHistoryTest {
                         new RoomSettings(100_000, 500_000),
                         new RoomMetadata(null, 10 * random.nextInt(2)));
             }
+            if (random.nextInt(4) == 0) {
+                return createQuizCommand(roomId, judgedQuestion, playerId);
+            }
             return switch (random.nextInt(32)) {
                 case 0 -> new HostRequest.ClaimRoomId("0" + random.nextInt(3), new RoomClaim(roomId, "00"));
                 case 1, 2 -> new HostRequest.ReserveTokens(roomId, 1, List.of(playerId));
@@ -196,6 +256,31 @@ class RandomHistoryTest {
             };
         }
 
+        private HostRequest createQuizCommand(String roomId, int question, String playerId) {
+            String code = "0CODE" + roomIds.indexOf(roomId);
+            return switch (random.nextInt(12)) {
+                case 0 -> new HostRequest.SendMessage(List.copyOf(roomIds), "\"" + playerId + "\"");
+                case 1 -> new HostRequest.SetJoinCode(roomId, null);
+                case 2, 3, 4 -> new HostRequest.SetJoinCode(roomId, new JoinCode(code, random.nextInt(6) == 0, 3, ""));
+                case 5, 6, 7 ->
+                    new HostRequest.AddGuest(
+                            roomId, code, new Guest(playerId, List.of(playerId), "0" + random.nextInt(5)));
+                default ->
+                    new HostRequest.Judge(roomId, question, null, "reason")
+                            .withRegrade(new Regrade(1 + random.nextInt(3) / 2, createAnswerKey(playerId)));
+            };
+        }
+
+        private AnswerKey createAnswerKey(String playerId) {
+            return random.nextInt(3) == 0
+                    ? new AnswerKey(Grading.NEAREST, List.of("5"))
+                    : new AnswerKey(
+                            Grading.TEXT,
+                            List.of("2"),
+                            random.nextBoolean() ? List.of(playerId) : List.of(),
+                            List.of());
+        }
+
         private HostRequest createMergeRequest() {
             List<String> nodeIds = List.of("n1", "n2");
             RosterPage page = follower.getArchive()
@@ -206,14 +291,20 @@ class RandomHistoryTest {
         }
 
         private QuestionSettings createSettings(String playerId) {
-            return new QuestionSettings(
+            QuestionSettings settings = new QuestionSettings(
                     "1",
                     random.nextLong(200_000, 2_000_000),
                     10_000,
-                    random.nextBoolean() ? List.of("a") : null,
+                    random.nextBoolean() ? List.of("1") : null,
                     random.nextBoolean() ? new QuestionSettings.CloseAfter(1, 50_000) : null,
                     random.nextInt(4) == 0 ? List.of(playerId) : List.of(),
                     "00");
+            Grading grading = settings.correctChoices() != null && settings.closeAfter() == null && random.nextBoolean()
+                    ? Grading.NEAREST
+                    : Grading.EXACT;
+            return random.nextBoolean()
+                    ? settings
+                    : settings.withScoring(new Scoring(grading, QuizFixture.POINTS, true));
         }
 
         private void submitCommand(HostRequest command) {
@@ -235,6 +326,8 @@ class RandomHistoryTest {
             int question = 1 + random.nextInt(4);
             for (HostRequest query : List.of(
                     new HostRequest.GetRoom(roomId),
+                    new HostRequest.GetMessage(roomId),
+                    new HostRequest.GetJoinCode(roomId),
                     new HostRequest.GetRuling(roomId, question, 0, 9, 0),
                     new HostRequest.GetAnswer(roomId, question, "ana"),
                     new HostRequest.GetQuestion(roomId, question),
@@ -276,7 +369,7 @@ class RandomHistoryTest {
                         connection.prompt.question(),
                         connection.prompt.stamp(),
                         random.nextLong(150_000),
-                        random.nextInt(4) == 0 ? "b" : "a",
+                        random.nextInt(4) == 0 ? "2" : "1",
                         shard.now,
                         shard.now);
             }

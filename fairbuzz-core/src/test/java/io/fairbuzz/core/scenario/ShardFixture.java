@@ -11,18 +11,20 @@ import io.fairbuzz.core.host.HostQueries;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.JudgedRuling;
+import io.fairbuzz.core.host.RequestDescriptor;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.model.RoomSettings;
-import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.core.wait.TimeoutCause;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +33,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 
 /** One room on one replica with two gateways, a manual clock and a log whose commits can be held. Every packet passes through its codec. */
@@ -47,14 +50,19 @@ final class ShardFixture implements ReplicaEnvironment {
     long followerLagMillis;
 
     Consumer<byte[]> commitListener = _ -> {};
+    /** Returns the reply to a request between shards in place of its receiver, or null. */
+    Function<HostRequest, HostReply> requestInterceptor = _ -> null;
+
     boolean deposedPaused;
     boolean peerUnresponsive;
+    long zoneRoundTripMicros;
     boolean gatewaysAreReplicas = true;
     boolean quorumResponsive = true;
     List<String> silentReplicas = List.of();
     int maxSeatCount = Integer.MAX_VALUE;
     boolean ageReportsDropped;
     int lateWinnerCount;
+    final List<TimeoutCause> timeoutCauses = new ArrayList<>();
     int protocolVersion = Integer.MAX_VALUE;
     int stepPlayerCount = ReplicaEnvironment.super.getStepPlayerCount();
 
@@ -86,6 +94,7 @@ final class ShardFixture implements ReplicaEnvironment {
         boolean partitioned;
         boolean inboundBlocked;
         long outboundDelayMillis;
+        int probeCount;
 
         TestGateway(long id) {
             this.id = id;
@@ -102,6 +111,7 @@ final class ShardFixture implements ReplicaEnvironment {
             if (ageReportsDropped && packet instanceof GatewayPacket.Batch batch) {
                 batch.messages().removeIf(GatewayMessage.ReportQuestionAge.class::isInstance);
             }
+            probeCount += packet instanceof GatewayPacket.Probe ? 1 : 0;
             var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
             Runnable delivery = () -> selectSender(nodeId).receivePacket("gateway", id, decoded);
             if (outboundDelayMillis > 0) {
@@ -117,11 +127,11 @@ final class ShardFixture implements ReplicaEnvironment {
         }
 
         void reportDelayedJoins() {
-            core.tick(now, new GatewayLoad(false, packetsQueued, true, 0));
+            core.runTimers(now, new GatewayLoad(false, packetsQueued, true, 0));
         }
 
         void reportDisturbance(long durationMicros) {
-            core.tick(now, new GatewayLoad(false, packetsQueued, false, durationMicros));
+            core.runTimers(now, new GatewayLoad(false, packetsQueued, false, durationMicros));
         }
 
         void runLoop() {
@@ -130,7 +140,7 @@ final class ShardFixture implements ReplicaEnvironment {
             }
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
-                core.tick(now, new GatewayLoad(busy, packetsQueued, false, 0));
+                core.runTimers(now, new GatewayLoad(busy, packetsQueued, false, 0));
                 acceptanceLease.accept(core.getAcceptingUntil());
             }
         }
@@ -217,6 +227,11 @@ final class ShardFixture implements ReplicaEnvironment {
         replica.startLeading(++term);
     }
 
+    /** Leaves the shard without a primary until {@link #failOver}. */
+    void stopLeading() {
+        replica.stopLeading();
+    }
+
     /** Starts the first term after a recovery that may have lost entries. */
     void resetHistory() {
         term += ResetEpochs.LENGTH;
@@ -228,6 +243,10 @@ final class ShardFixture implements ReplicaEnvironment {
         deposed = replica;
         leader = "n2";
         restartFromSnapshot();
+    }
+
+    long findOldestRoundStart() {
+        return replica.findOldestRoundStart();
     }
 
     MemoryStore copySnapshot() {
@@ -324,6 +343,22 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     @Override
+    public void sendRequest(int shard, HostRequest request, Consumer<HostReply> onReply) {
+        HostReply intercepted = requestInterceptor.apply(request);
+        if (intercepted != null) {
+            packets.add(() -> onReply.accept(intercepted));
+            return;
+        }
+        if (!RequestDescriptor.of(request).needsPrimary()) {
+            packets.add(() -> onReply.accept(runQuery(request)));
+            return;
+        }
+        var decoded = HostRequest.read(new BinaryReader(request.encode()));
+        packets.add(() -> replica.submitRequest(
+                decoded, reply -> packets.add(() -> onReply.accept(HostReply.read(new BinaryReader(reply.encode()))))));
+    }
+
+    @Override
     public void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet) {
         var gateway = gatewayId == gatewayA.id ? gatewayA : gatewayB;
         if (!gateway.partitioned && !gateway.inboundBlocked) {
@@ -373,6 +408,11 @@ final class ShardFixture implements ReplicaEnvironment {
     }
 
     @Override
+    public long getZoneRoundTripMicros() {
+        return zoneRoundTripMicros;
+    }
+
+    @Override
     public boolean hasUnresponsivePeer() {
         return peerUnresponsive;
     }
@@ -385,6 +425,11 @@ final class ShardFixture implements ReplicaEnvironment {
     @Override
     public String findLeader() {
         return leader;
+    }
+
+    @Override
+    public void observeTimeout(TimeoutCause cause) {
+        timeoutCauses.add(cause);
     }
 
     @Override

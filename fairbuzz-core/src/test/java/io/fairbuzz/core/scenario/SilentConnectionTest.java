@@ -70,7 +70,8 @@ class SilentConnectionTest {
         fastest.sendAnswer(150);
         shard.advanceMillis(200);
 
-        assertThat(shard.getAnswer(1, "fastest").judged().evidence().failover()).isFalse();
+        assertThat(shard.getAnswer(1, "fastest").judged().evidence().disturbed())
+                .isFalse();
     }
 
     @Test

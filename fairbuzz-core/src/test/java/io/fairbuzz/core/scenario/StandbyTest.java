@@ -140,9 +140,20 @@ class StandbyTest {
     }
 
     @Test
-    void playerWhoVanishedEarlierIsNotAwaited() {
+    void playerWhoHasJustTimedOutIsAwaitedForTheMinimumAllowance() {
         silenceUntilProbed();
         shard.advanceMillis(3300);
+        shard.openQuestion(1, 10_000);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+
+        assertRulingAfter(800);
+    }
+
+    @Test
+    void playerWhoVanishedEarlierIsNotAwaited() {
+        silenceUntilProbed();
+        shard.advanceMillis(8300);
         openQuestionAndAnswer();
         shard.advanceMillis(50);
 
@@ -238,7 +249,7 @@ class StandbyTest {
         }
         shard.advanceMillis(2300);
 
-        assertThat(shard.gatewayA.silenceMonitor.getReception().isAlarm()).isEqualTo(expectsAlarm);
+        assertThat(shard.gatewayA.silenceMonitor.getTrafficState().isAlarm()).isEqualTo(expectsAlarm);
     }
 
     @Test
@@ -424,6 +435,19 @@ class StandbyTest {
         shard.protocolVersion = 4;
 
         assertThat(shard.gatewayA.core.canOfferStandby()).isFalse();
+    }
+
+    @Test
+    void welcomeIsRepeatedOnceTheUpgradeAllowsAStandby() {
+        shard.protocolVersion = 4;
+        TestConnection early = shard.joinPlayer(shard.gatewayA, "early");
+        shard.advanceMillis(5000);
+        assertThat(early.frames).containsExactly("welcome");
+        shard.protocolVersion = 5;
+        shard.advanceMillis(10_000);
+
+        assertThat(early.frames).containsExactly("welcome", "welcome");
+        assertThat(main.frames).containsExactly("welcome");
     }
 
     @ParameterizedTest

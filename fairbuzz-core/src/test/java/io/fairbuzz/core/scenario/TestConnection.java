@@ -3,14 +3,18 @@ package io.fairbuzz.core.scenario;
 import io.fairbuzz.core.gateway.PlayerConnection;
 import io.fairbuzz.core.gateway.PlayerSession;
 import io.fairbuzz.core.gateway.SharedPrompt;
+import io.fairbuzz.core.gateway.StandbyPermit;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.EarlierSessions;
+import io.fairbuzz.core.model.HostMessage;
 import io.fairbuzz.core.model.MediaAnnouncement;
 import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.StandingsSummary;
 import io.fairbuzz.core.model.WaitProgress;
+import io.fairbuzz.core.stream.PrimaryMessage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,20 +22,34 @@ import java.util.List;
 final class TestConnection implements PlayerConnection {
     final List<String> frames = new ArrayList<>();
     final List<WaitProgress> progress = new ArrayList<>();
+    final List<Long> permitTimes = new ArrayList<>();
+    StandbyPermit lastPermit;
     PlayerSession session;
     SharedPrompt prompt;
     long elapsedMicros;
     EarlierSessions earlierSessions = EarlierSessions.UNKNOWN;
     boolean passed;
     int pingCount;
+    int timeoutsFrameCount;
+    int promisedGapMillis;
     int controlPingId;
+    long promptWriteMicros;
     long pongDelayMillis;
     /** Delays the text pong only, as a page script can. */
     long scriptDelayMillis;
 
     boolean answersControlPings = true;
     boolean silent;
+    boolean longReplyTimeout;
     SharedRuling ruling;
+    Long rulingDeadlineMicros;
+    PlayerOutcome outcome;
+    OutcomeNotice notice;
+    StandingsSummary standings;
+    /** The last rank and points, such as "2/100". */
+    String score;
+
+    boolean eligible;
 
     private final ShardFixture fixture;
     private final long openedAt;
@@ -61,8 +79,18 @@ final class TestConnection implements PlayerConnection {
     }
 
     @Override
+    public void sendPing(int id, int nextMillis, boolean withControlPing, StandbyPermit permit) {
+        lastPermit = permit;
+        if (permit == StandbyPermit.GRANTED) {
+            permitTimes.add(fixture.now);
+        }
+        sendPing(id, nextMillis, withControlPing);
+    }
+
+    @Override
     public void sendPing(int id, int nextMillis, boolean withControlPing) {
         pingCount++;
+        promisedGapMillis = nextMillis;
         controlPingId = withControlPing ? id : controlPingId;
         if (!silent) {
             fixture.runAfter(pongDelayMillis, () -> {
@@ -75,8 +103,20 @@ final class TestConnection implements PlayerConnection {
     }
 
     @Override
+    public void sendTimeouts(long replyMicros, long promotionMicros) {
+        timeoutsFrameCount++;
+    }
+
+    @Override
+    public boolean hasLongReplyTimeout() {
+        return longReplyTimeout;
+    }
+
+    @Override
     public void sendPrompt(SharedPrompt prompt, boolean eligible, long elapsedMicros) {
+        fixture.now += promptWriteMicros;
         this.prompt = prompt;
+        this.eligible = eligible;
         if (!silent) {
             fixture.runAfter(
                     pongDelayMillis + scriptDelayMillis,
@@ -116,8 +156,20 @@ final class TestConnection implements PlayerConnection {
     @Override
     public void sendRuling(SharedRuling ruling, PlayerOutcome outcome) {
         this.ruling = ruling;
+        this.outcome = outcome;
         frames.add("ruling " + ruling.summary().question() + " winner="
                 + ruling.summary().winner() + " " + outcome.getStatus());
+    }
+
+    @Override
+    public void deferRuling(SharedRuling ruling, PlayerOutcome outcome, long deadlineMicros) {
+        rulingDeadlineMicros = deadlineMicros;
+        sendRuling(ruling, outcome);
+    }
+
+    @Override
+    public void sendHostMessage(HostMessage message) {
+        frames.add("message " + message.revision() + " " + message.json());
     }
 
     @Override
@@ -127,7 +179,15 @@ final class TestConnection implements PlayerConnection {
 
     @Override
     public void sendOutcome(OutcomeNotice notice) {
+        this.notice = notice;
         frames.add("outcome " + notice.question() + " count=" + notice.judgementCount());
+    }
+
+    @Override
+    public void sendStandings(PrimaryMessage.Standings message, int rank, long points) {
+        standings = message.summary();
+        score = rank + "/" + points;
+        frames.add("standings " + score);
     }
 
     @Override

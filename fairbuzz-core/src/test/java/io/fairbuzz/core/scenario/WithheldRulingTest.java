@@ -253,6 +253,42 @@ class WithheldRulingTest {
     }
 
     @Test
+    void preparationReportsAnEarlierQuestionOfADeletedRoom() {
+        playQuestion(WINDOW_MILLIS);
+        advanceTo(WINDOW_MILLIS + 5);
+        shard.openQuestion(2, 1000);
+        shard.advanceMillis(50);
+        shard.submitRequest(new HostRequest.CloseQuestion(ROOM, 2));
+        shard.advanceMillis(200);
+        shard.restartFromSnapshot();
+        var deletion = shard.submitRequest(new HostRequest.DeleteRoom(ROOM));
+        shard.advanceMillis(200);
+
+        assertThat(deletion.join()).isNotInstanceOf(HostReply.Failure.class);
+        assertThat(prepareOpening(settings).secretMicros()).isZero();
+    }
+
+    @Test
+    void rulingThatWasWithheldAtARecoveryPrecedesTheEndOfEachConnection() {
+        playQuestion(WINDOW_MILLIS);
+        shard.resetHistory();
+        shard.advanceMillis(500);
+        TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "ana");
+        TestConnection stranger = shard.joinPlayer(shard.gatewayB, "stranger");
+        advanceTo(WINDOW_MILLIS - 5);
+        Stream.of(ana, reconnected).forEach(WithheldRulingTest::assertUninformed);
+
+        advanceTo(WINDOW_MILLIS + 2000);
+        TestConnection afterRelease = shard.joinPlayer(shard.gatewayA, "ana");
+        shard.advanceMillis(500);
+
+        assertThat(List.of(ana, reconnected, afterRelease))
+                .allSatisfy(connection ->
+                        assertThat(connection.frames).endsWith("ruling 1 winner=ana RANKED", "close UNKNOWN_ROOM"));
+        assertThat(stranger.frames).containsExactly("close UNKNOWN_ROOM");
+    }
+
+    @Test
     void lateWinnerIsCountedAtTheRelease() {
         ben.answersControlPings = false;
         openQuestion(WINDOW_MILLIS);

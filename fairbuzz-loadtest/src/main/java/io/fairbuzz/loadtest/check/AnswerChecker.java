@@ -12,7 +12,7 @@ import java.util.Objects;
 /** Checks that a reply is justified by what the player sent, and agrees with the ruling. These checks apply during faults too. */
 final class AnswerChecker {
     private static final int TOP_SIZE = 10;
-    private static final long ROUND_TRIP_TOLERANCE_MICROS = 20_000;
+    private static final long ROUND_TRIP_TOLERANCE_MICROS = 34_000;
 
     private final Ruling ruling;
     private final QuestionRules rules;

@@ -1,5 +1,6 @@
 package io.fairbuzz.loadtest.check;
 
+import io.fairbuzz.loadtest.history.JudgementHistory.UnrankedAnswer;
 import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
 import io.fairbuzz.loadtest.history.RoundRecord;
@@ -13,13 +14,13 @@ import java.util.stream.Stream;
 
 /** An accepted answer with a qualifying choice. */
 record Contender(String playerId, long reactionUs) {
-    /** Returns the ranked ones, and then those past the cutoff whose players were told that they were accepted. */
+    /** Returns the ranked ones, and then those past the cutoff that a player or the host was told were accepted. */
     static List<Contender> listContenders(RoomHistory room, Ruling ruling, QuestionRules rules) {
         List<Contender> unranked = new ArrayList<>();
         for (PlayerRecord player : room.players) {
             RoundRecord record = player.findRound(ruling.question());
-            if (record != null && (record.hasReceipt() || "unranked".equals(record.status))) {
-                long reactionUs = record.hasReceipt() ? record.acceptedUs : record.rankedUs;
+            if (record != null) {
+                long reactionUs = findAcceptedUs(room, player, record);
                 if (reactionUs > ruling.cutoffUs() && rules.isQualifying(record.choice)) {
                     unranked.add(new Contender(player.playerId, reactionUs));
                 }
@@ -30,6 +31,20 @@ record Contender(String playerId, long reactionUs) {
                 .filter(entry -> rules.isQualifying(entry.choice()))
                 .map(entry -> new Contender(entry.playerId(), entry.reactionUs()));
         return Stream.concat(ranked, unranked.stream()).toList();
+    }
+
+    /** Returns -1 if nothing shows that the answer was accepted. A player can leave before any reply, and still succeed a winner. */
+    private static long findAcceptedUs(RoomHistory room, PlayerRecord player, RoundRecord record) {
+        if (record.hasReceipt()) {
+            return record.acceptedUs;
+        } else if ("unranked".equals(record.status)) {
+            return record.rankedUs;
+        }
+        boolean leftBeforeReply =
+                player.leftAt > 0 && record.writtenAt > 0 && record.reply == null && record.status == null;
+        boolean isAccepted = room.judgements != null
+                && room.judgements.unrankedAnswers.contains(new UnrankedAnswer(record.round, player.playerId));
+        return record.answered && leftBeforeReply && isAccepted ? record.reportedUs : -1;
     }
 
     static Comparator<Contender> createOrder(Ruling ruling) {

@@ -21,6 +21,14 @@ public final class HistoryChecker {
 
     /** {@code rulesByRound} returns the rules that the host sent for a round. */
     public static void checkRoom(RoomHistory room, IntFunction<QuestionRules> rulesByRound, Findings findings) {
+        checkPlayers(room, findings);
+        if (room.judgements != null) {
+            new JudgementChecker(room, room.judgements, findings).checkHistory(rulesByRound);
+        }
+        room.questions.forEach(question -> checkQuestion(room, question, rulesByRound.apply(question.round), findings));
+    }
+
+    static void checkPlayers(RoomHistory room, Findings findings) {
         for (PlayerRecord player : room.players) {
             String prefix = "room " + room.roomId + " player " + player.playerId + ": ";
             player.protocolErrors.forEach(error -> findings.addViolation(Violation.PROTOCOL_ERROR, prefix + error));
@@ -34,14 +42,9 @@ public final class HistoryChecker {
             findings.addCount(player.link, Findings.Counter.SEATS_REFUSED, Math.min(1, player.seatRefusalCount));
             findings.addCount(player.link, Findings.Counter.POSTPONED_HEDGES, player.postponedHedgeCount);
         }
-        if (room.judgements != null) {
-            new JudgementChecker(room, room.judgements, findings).checkHistory(rulesByRound);
-        }
-        room.questions.forEach(question -> checkQuestion(room, question, rulesByRound.apply(question.round), findings));
     }
 
-    private static void checkQuestion(
-            RoomHistory room, QuestionRecord question, QuestionRules rules, Findings findings) {
+    static void checkQuestion(RoomHistory room, QuestionRecord question, QuestionRules rules, Findings findings) {
         String prefix = "room " + room.roomId + " question " + question.round + ": ";
         BiConsumer<Violation, String> violations = (kind, text) -> findings.addViolation(kind, prefix + text);
         Ruling ruling = question.ruling;

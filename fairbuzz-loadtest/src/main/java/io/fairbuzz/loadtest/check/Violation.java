@@ -37,5 +37,17 @@ public enum Violation {
     /** A deleted room is still readable, or the feed does not report its deletion exactly once. */
     INCOMPLETE_DELETION,
     /** A correct client got an error frame, lost its session, or was treated as not seated. */
-    PROTOCOL_ERROR
+    PROTOCOL_ERROR,
+    /** A rank in a show, or in one of its rooms, differs from that of a full sort of the players' accepted answers. */
+    WRONG_SHOW_RANK,
+    /** A show's ranking lacks all accepted answers of a room. */
+    OMITTED_ROOM,
+    /** A show's digest or counts do not follow from its ranking, or a frame has other counts. */
+    INCONSISTENT_SHOW_RULING,
+    /** A show's question was created twice, or opened twice in a room. */
+    REPEATED_OPENING,
+    /** A player got a show's prompt before its time, or learned of its result before the release. */
+    EARLY_REVEAL,
+    /** An elimination admitted or excluded the wrong player. */
+    WRONG_ADMISSION
 }

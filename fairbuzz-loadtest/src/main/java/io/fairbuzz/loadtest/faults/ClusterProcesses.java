@@ -1,9 +1,9 @@
 package io.fairbuzz.loadtest.faults;
 
+import io.fairbuzz.loadtest.link.Endpoints;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
 import io.fairbuzz.protocol.host.HostJson;
-import io.fairbuzz.protocol.host.RoomState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -52,19 +52,23 @@ public final class ClusterProcesses implements AutoCloseable {
 
     /** Returns the node that serves {@code endpoint}, an HTTP or WebSocket URL. */
     public NodeProcess getNodeByEndpoint(URI endpoint) {
+        String nodeId = Endpoints.findNodeId(endpoint);
+        if (nodeId != null) {
+            return getNode(nodeId);
+        }
         return nodes.stream()
                 .filter(node -> node.getHttpUrl().getPort() == endpoint.getPort())
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("no node in " + manifestPath + " serves " + endpoint));
     }
 
-    /** Returns the primary of {@code roomId} according to the first running node that names one. */
+    /** Returns the primary of {@code roomId} according to the first running node that names one. {@code roomId} may be the ID of a show, whose primary is that of its root. */
     public Optional<NodeProcess> findPrimary(String roomId) throws IOException, InterruptedException {
         for (NodeProcess node : nodes) {
-            Optional<byte[]> room = fetchBody(node, "/v1/rooms/" + roomId);
+            Optional<byte[]> room = fetchBody(node, (roomId.startsWith("s") ? "/v1/shows/" : "/v1/rooms/") + roomId);
             if (room.isPresent()) {
-                return Optional.of(
-                        getNode(HostJson.decode(room.get(), RoomState.class).primary()));
+                return Optional.of(getNode(
+                        HostJson.MAPPER.readTree(room.get()).path("primary").asText()));
             }
         }
         return Optional.empty();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param offsetMs delay from the start of {@code round}, or from {@code trigger} if there is one. A negative offset
  *     from a trigger acts as 0.
  * @param durationMs time until the fault is undone or the node is restarted
- * @param share the share of the connections that {@code stall_clients} or {@code reset_clients} affects
+ * @param share the share of the connections or players that a proxy's fault affects
  * @param singleDiskLoss if a node has not yet recovered from a lost disk, a disk loss hits that node in place of {@code
  *     target}, because durability assumes that only a minority of disks is lost. Set in random schedules.
  */
@@ -70,11 +70,15 @@ public record Fault(
         /** A proxy holds the traffic of a share of the players' connections; with a share of 1, also of new ones. */
         STALL_CLIENTS,
         /** A proxy resets a share of the players' connections, once. */
-        RESET_CLIENTS;
+        RESET_CLIENTS,
+        /** A proxy holds every connection of a share of the players, including their new ones. */
+        STALL_PLAYERS,
+        /** SIGKILL of every node in the target's region, then a restart. */
+        KILL_REGION;
 
         /** Returns whether the action is that of a proxy, which is in front of every node if the target is ANY. */
         public boolean isProxyFault() {
-            return this == STALL_CLIENTS || this == RESET_CLIENTS;
+            return this == STALL_CLIENTS || this == RESET_CLIENTS || this == STALL_PLAYERS;
         }
     }
 

@@ -36,6 +36,7 @@ public final class FaultInjector implements Closeable {
     private static final Duration DISK_COPY_LEAD_TIME = Duration.ofSeconds(1);
 
     private final ClusterProcesses cluster;
+    private final boolean usesProxies;
     private final PeerNetwork network;
     private final List<Fault> faults;
     private final SplittableRandom random;
@@ -54,24 +55,28 @@ public final class FaultInjector implements Closeable {
     /** One element for each disk loss whose node has not been ready since. Guarded by this. */
     private final List<NodeProcess> unrecoveredNodes = new ArrayList<>();
 
-    private FaultInjector(ClusterProcesses cluster, List<Fault> faults, long seed, Consumer<String> progress)
+    private FaultInjector(
+            ClusterProcesses cluster, List<Fault> faults, Regions regions, long seed, Consumer<String> progress)
             throws IOException {
         this.cluster = cluster;
         this.faults = List.copyOf(faults);
-        this.network = new PeerNetwork(hasPartition(faults) ? cluster.getNodes() : List.of());
+        this.usesProxies =
+                !regions.equals(Regions.NONE) || faults.stream().anyMatch(fault -> fault.action() == Action.PARTITION);
+        this.network = new PeerNetwork(usesProxies ? cluster.getNodes() : List.of(), regions);
         this.random = new SplittableRandom(seed);
         this.progress = progress;
         this.imageRoot = Files.createTempDirectory("fairbuzz-disk-images");
     }
 
-    /** Prepares the cluster. If {@code faults} has a partition, this restarts the nodes behind proxies. */
-    public static FaultInjector create(Path manifestPath, List<Fault> faults, long seed, Consumer<String> progress)
+    /** Prepares the cluster. For a partition or for {@code regions}, this restarts the nodes behind proxies. */
+    public static FaultInjector create(
+            Path manifestPath, List<Fault> faults, Regions regions, long seed, Consumer<String> progress)
             throws IOException, InterruptedException {
         ClusterProcesses cluster = new ClusterProcesses(manifestPath);
         cluster.waitUntilReady(cluster.getNodes());
-        FaultInjector injector = new FaultInjector(cluster, faults, seed, progress);
-        if (hasPartition(faults)) {
-            progress.accept("Restarting the nodes behind TCP proxies, for the partition faults");
+        FaultInjector injector = new FaultInjector(cluster, faults, regions, seed, progress);
+        if (injector.usesProxies) {
+            progress.accept("Restarting the nodes behind TCP proxies, for partitions or regions");
             cluster.restartAll();
         }
         return injector;
@@ -149,7 +154,7 @@ public final class FaultInjector implements Closeable {
 
     /** Restarts the nodes without the proxies, if they use any, so that the cluster can outlive this injector. */
     public void restoreDirectRoutes() throws IOException, InterruptedException {
-        if (hasPartition(faults)) {
+        if (usesProxies) {
             cluster.getNodes().forEach(node -> node.setCommand(node.getManifestCommand()));
             cluster.restartAll();
         }
@@ -172,7 +177,7 @@ public final class FaultInjector implements Closeable {
 
         boolean hitsAllNodes = fault.action() == Action.KILL_ALL
                 || (fault.action().isProxyFault() && fault.target() == Fault.Target.ANY);
-        List<NodeProcess> nodes = hitsAllNodes ? cluster.getNodes() : List.of(selectNode(fault, target.get()));
+        List<NodeProcess> nodes = hitsAllNodes ? cluster.getNodes() : selectNodes(fault, target.get());
         for (NodeProcess node : nodes) {
             node.checkNoUnexpectedExit();
         }
@@ -206,6 +211,16 @@ public final class FaultInjector implements Closeable {
         return new FaultEvent(fault, nodes.stream().map(NodeProcess::getNodeId).toList(), injectedAtMs);
     }
 
+    private List<NodeProcess> selectNodes(Fault fault, NodeProcess target) {
+        List<NodeProcess> nodes = cluster.getNodes();
+        String zone = Regions.getZone(nodes.indexOf(target));
+        return fault.action() == Action.KILL_REGION
+                ? nodes.stream()
+                        .filter(node -> Regions.getZone(nodes.indexOf(node)).equals(zone))
+                        .toList()
+                : List.of(selectNode(fault, target));
+    }
+
     private synchronized NodeProcess selectNode(Fault fault, NodeProcess target) {
         if (!fault.isDiskLoss()) {
             return target;
@@ -224,9 +239,9 @@ public final class FaultInjector implements Closeable {
         switch (action) {
             case PAUSE -> node.pause();
             case PARTITION -> network.isolateNode(node);
-            case KILL, KILL_ALL -> node.kill();
+            case KILL, KILL_ALL, KILL_REGION -> node.kill();
             case STOP -> node.stop();
-            case DRAIN, STALL_CLIENTS, RESET_CLIENTS -> {}
+            case DRAIN, STALL_CLIENTS, RESET_CLIENTS, STALL_PLAYERS -> {}
             case WIPE_DISK -> {
                 node.kill();
                 node.wipeDisk();
@@ -243,18 +258,14 @@ public final class FaultInjector implements Closeable {
         switch (action) {
             case PAUSE -> node.resume();
             case PARTITION -> network.reconnectNode(node);
-            case KILL, KILL_ALL, WIPE_DISK, RESTORE_OLD_DISK, STOP -> node.restart();
+            case KILL, KILL_ALL, KILL_REGION, WIPE_DISK, RESTORE_OLD_DISK, STOP -> node.restart();
             case DRAIN -> cluster.setDraining(node, false);
-            case STALL_CLIENTS, RESET_CLIENTS -> {}
+            case STALL_CLIENTS, RESET_CLIENTS, STALL_PLAYERS -> {}
         }
     }
 
     private CompletableFuture<Long> getFirstRulingNanos(int round) {
         return firstRulingNanosByRound.computeIfAbsent(round, _ -> new CompletableFuture<>());
-    }
-
-    private static boolean hasPartition(List<Fault> faults) {
-        return faults.stream().anyMatch(fault -> fault.action() == Action.PARTITION);
     }
 
     private static void sleepUntil(long deadlineNanos) throws InterruptedException {

@@ -2,11 +2,12 @@ package io.fairbuzz.loadtest.faults;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Partitions a local cluster without root. Each node has one {@link TcpProxy} in front of its peer port, and dials from a loopback address of its own, by which the proxies identify it.
+ * Partitions a local cluster, or delays its traffic, without root. Each node has one {@link TcpProxy} in front of its peer port, and dials from a loopback address of its own, by which the proxies identify it.
  */
 public final class PeerNetwork implements Closeable {
     /** The local launcher assigns each node's peer port directly after its HTTP port. */
@@ -23,12 +24,13 @@ public final class PeerNetwork implements Closeable {
     private final List<ProxyProcess> processes = new ArrayList<>();
 
     /** Starts the proxies and adds them to each node's command line. They take effect at the node's next restart. */
-    public PeerNetwork(List<NodeProcess> nodes) throws IOException {
+    public PeerNetwork(List<NodeProcess> nodes, Regions regions) throws IOException {
         this.nodes = List.copyOf(nodes);
         List<Integer> ports = nodes.stream().map(PeerNetwork::getPeerPort).toList();
         int proxiesPerProcess = Math.ceilDiv(MAX_SOCKETS_PER_PROCESS, SOCKETS_PER_PEER * Math.max(1, nodes.size()));
         for (int start = 0; start < ports.size(); start += proxiesPerProcess) {
-            processes.add(new ProxyProcess(ports.subList(start, Math.min(ports.size(), start + proxiesPerProcess))));
+            processes.add(new ProxyProcess(
+                    regions, start, ports.subList(start, Math.min(ports.size(), start + proxiesPerProcess))));
         }
         List<String> proxyAddresses = processes.stream()
                 .flatMap(process -> process.getAddresses().stream())
@@ -63,6 +65,12 @@ public final class PeerNetwork implements Closeable {
 
     private static int getPeerPort(NodeProcess node) {
         return node.getHttpUrl().getPort() + PEER_PORT_OFFSET;
+    }
+
+    /** The inverse of {@link #getSourceAddress}. */
+    static int parseNodeIndex(InetAddress sourceAddress) {
+        byte[] bytes = sourceAddress.getAddress();
+        return Byte.toUnsignedInt(bytes[2]) * ADDRESSES_PER_SUBNET + Byte.toUnsignedInt(bytes[3]) - 1;
     }
 
     private String getSourceAddress(NodeProcess node) {

@@ -19,7 +19,8 @@ final class ProxyProcess implements Closeable {
     private final Process process;
     private final List<String> addresses;
 
-    ProxyProcess(List<Integer> targetPorts) throws IOException {
+    /** The targets are the nodes from {@code firstNodeIndex} on. */
+    ProxyProcess(Regions regions, int firstNodeIndex, List<Integer> targetPorts) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx512m",
@@ -28,7 +29,10 @@ final class ProxyProcess implements Closeable {
                 "-Xlog:disable",
                 "-cp",
                 System.getProperty("java.class.path"),
-                ProxyProcess.class.getName()));
+                ProxyProcess.class.getName(),
+                String.valueOf(regions.minRoundTripMicros()),
+                String.valueOf(regions.maxRoundTripMicros()),
+                String.valueOf(firstNodeIndex)));
         targetPorts.forEach(port -> command.add(port.toString()));
         process = new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
@@ -67,10 +71,16 @@ final class ProxyProcess implements Closeable {
     }
 
     /** Exits at the end of its standard input, so it never outlives its parent. */
-    public static void main(String[] targetPorts) throws IOException {
+    public static void main(String[] arguments) throws IOException {
+        Regions regions = new Regions(Long.parseLong(arguments[0]), Long.parseLong(arguments[1]));
         Map<String, TcpProxy> proxiesByPort = new LinkedHashMap<>();
-        for (String port : targetPorts) {
-            proxiesByPort.put(port, new TcpProxy(Integer.parseInt(port)));
+        for (String port : List.of(arguments).subList(3, arguments.length)) {
+            int nodeIndex = Integer.parseInt(arguments[2]) + proxiesByPort.size();
+            proxiesByPort.put(
+                    port,
+                    new TcpProxy(
+                            Integer.parseInt(port),
+                            source -> regions.getOneWayDelay(nodeIndex, PeerNetwork.parseNodeIndex(source))));
         }
         System.out.println(String.join(
                 " ", proxiesByPort.values().stream().map(TcpProxy::getAddress).toList()));

@@ -4,11 +4,16 @@ import io.fairbuzz.loadtest.faults.Fault.Action;
 import io.fairbuzz.loadtest.faults.Fault.Target;
 import io.fairbuzz.loadtest.faults.Fault.Trigger;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /** Seeded random fault schedules. */
 public final class RandomFaults {
+    /** A stall of a few players looks like their departure, so it is not drawn. Not every workload has regions. */
+    private static final Action[] ACTIONS = EnumSet.complementOf(EnumSet.of(Action.STALL_PLAYERS, Action.KILL_REGION))
+            .toArray(Action[]::new);
+
     private RandomFaults() {}
 
     /**
@@ -19,7 +24,7 @@ public final class RandomFaults {
         SplittableRandom random = new SplittableRandom(seed);
         List<Fault> faults = new ArrayList<>();
         for (int round = 1; round <= rounds; round++) {
-            Action action = drawElement(random, Action.values());
+            Action action = drawElement(random, ACTIONS);
             Target target = drawElement(random, Target.values());
             // Squaring favors durations near the election timeout, where an election races with the recovery.
             long durationMs = Math.round(Math.pow(random.nextDouble(0.1, 1), 2) * (double) roundIntervalMs / 2);

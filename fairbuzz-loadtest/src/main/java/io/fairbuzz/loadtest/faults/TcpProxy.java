@@ -2,7 +2,6 @@ package io.fairbuzz.loadtest.faults;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /**
  * Forwards a loopback port to another, and refuses connections while the target does. While it is blocked, no data, FIN
@@ -21,11 +21,11 @@ import java.util.concurrent.ConcurrentHashMap;
  * retransmission. Thread-safe.
  */
 public final class TcpProxy implements Closeable {
-    private static final int BUFFER_BYTES = 16 * 1024;
     private static final int ACCEPT_BACKLOG = 1024;
     private static final Duration TARGET_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final InetSocketAddress targetAddress;
+    private final Function<InetAddress, Duration> oneWayDelays;
     private final Set<Socket> acceptedSockets = ConcurrentHashMap.newKeySet();
 
     /** Bound but never connected: it keeps other sockets off the port while {@link #listener} is closed. */
@@ -36,6 +36,12 @@ public final class TcpProxy implements Closeable {
     private final List<InetAddress> blockedSources = new ArrayList<>();
 
     public TcpProxy(int targetPort) throws IOException {
+        this(targetPort, _ -> Duration.ZERO);
+    }
+
+    /** {@code oneWayDelays} returns the delay of a connection's bytes, in each direction, for its source address. */
+    public TcpProxy(int targetPort, Function<InetAddress, Duration> oneWayDelays) throws IOException {
+        this.oneWayDelays = oneWayDelays;
         targetAddress = new InetSocketAddress(InetAddress.getLoopbackAddress(), targetPort);
         portReservation.setOption(StandardSocketOptions.SO_REUSEPORT, true);
         portReservation.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -145,13 +151,11 @@ public final class TcpProxy implements Closeable {
 
     private void forwardBytes(Socket input, Socket output, InetAddress sourceAddress)
             throws IOException, InterruptedException {
-        byte[] buffer = new byte[BUFFER_BYTES];
-        try {
+        try (DelayLine line = new DelayLine(input.getInputStream(), oneWayDelays.apply(sourceAddress))) {
             output.setTcpNoDelay(true);
-            InputStream stream = input.getInputStream();
-            for (int length = stream.read(buffer); length >= 0; length = stream.read(buffer)) {
+            for (byte[] bytes = line.takeChunk(); bytes.length > 0; bytes = line.takeChunk()) {
                 waitUntilUnblocked(sourceAddress);
-                output.getOutputStream().write(buffer, 0, length);
+                output.getOutputStream().write(bytes);
             }
         } finally {
             waitUntilUnblocked(sourceAddress);

@@ -7,7 +7,6 @@ import io.fairbuzz.loadtest.report.CpuCosts;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.loadtest.report.Report;
 import io.fairbuzz.loadtest.report.ServerUsage;
-import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import java.io.IOException;
@@ -43,9 +42,10 @@ public record Coordinator(
 
     public Report runWorkload() throws IOException, InterruptedException {
         Workload workload = output.workload();
-        try (FaultInjector injector = workload.faults().isEmpty()
+        try (FaultInjector injector = workload.faults().isEmpty() && !workload.hasRegions()
                         ? null
-                        : FaultInjector.create(manifestFile, workload.faults(), workload.seed(), log);
+                        : FaultInjector.create(
+                                manifestFile, workload.faults(), workload.regions(), workload.seed(), log);
                 WorkerProcesses workers =
                         new WorkerProcesses(injector == null ? _ -> {} : injector::onFirstRuling, log)) {
             List<String> roomIds = joinPlayers(workers);
@@ -95,11 +95,10 @@ public record Coordinator(
                         .reduce(-workload.getDepartureLeadMicros(), Math::min);
     }
 
-    /** Returns the IDs of the rooms that the coordinator created: the shared rooms, or else the largest. */
+    /** Returns the IDs that the coordinator created: of the show, the shared rooms, or else the largest. */
     private List<String> joinPlayers(WorkerProcesses workers) throws IOException, InterruptedException {
-        int sharedRoomCount = new Population(output.workload(), output.workerCount()).getSharedRoomCount();
         List<String> roomIds = new TargetCluster(ClusterManifest.readFile(manifestFile), trustedCertificatesFile)
-                .createRooms(Math.max(1, sharedRoomCount));
+                .createSharedRooms(output.workload(), output.workerCount(), 1);
         log.accept("Warming up " + output.workerCount() + " worker processes and joining "
                 + output.workload().playerCount() + " players");
         for (int workerIndex = 0; workerIndex < output.workerCount(); workerIndex++) {

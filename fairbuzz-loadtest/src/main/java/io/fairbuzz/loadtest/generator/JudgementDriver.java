@@ -86,6 +86,7 @@ final class JudgementDriver {
         try {
             for (Judgement judgement : history.acknowledged) {
                 readOutcome(judgement);
+                readWinnerAnswer(judgement);
             }
             for (QuestionRecord question : room.questions) {
                 question.outcome = callWithRetry(() -> client.getOutcome(room.roomId, question.round));
@@ -144,6 +145,16 @@ final class JudgementDriver {
     private void readOutcome(Judgement judgement) throws InterruptedException {
         history.reads.add(new JudgementHistory.OutcomeRead(
                 judgement, callWithRetry(() -> client.getOutcome(room.roomId, judgement.question()))));
+    }
+
+    private void readWinnerAnswer(Judgement judgement) throws InterruptedException {
+        String winner = judgement.winner();
+        if (winner != null
+                && callWithRetry(() -> client.getAnswer(room.roomId, judgement.question(), winner))
+                        .status()
+                        .equals("unranked")) {
+            history.unrankedAnswers.add(new JudgementHistory.UnrankedAnswer(judgement.question(), winner));
+        }
     }
 
     private void readDeletedRuling(JudgementHistory.Deletion deletion) throws InterruptedException {

@@ -45,7 +45,6 @@ final class PlayerLoop implements Scheduler {
     private final List<SimulatedPlayer> players = new ArrayList<>();
     private final Queue<SimulatedPlayer> pendingJoins = new ArrayDeque<>();
     private long startAt = RunClock.getTimeMicros() + UNKNOWN_START_DELAY_MICROS;
-    private boolean hasStartTime;
 
     PlayerLoop(WorkerOptions options) throws SSLException {
         IoHandlerFactory ioHandlers = EpollIoHandler.newFactory(MAX_HANDSHAKE_EVENTS_PER_POLL, () -> pollStrategy);
@@ -104,10 +103,6 @@ final class PlayerLoop implements Scheduler {
         return startAt;
     }
 
-    boolean hasStartTime() {
-        return hasStartTime;
-    }
-
     void joinNextPlayer() {
         SimulatedPlayer player = pendingJoins.poll();
         if (player != null) {
@@ -154,10 +149,7 @@ final class PlayerLoop implements Scheduler {
     }
 
     void scheduleRounds(long firstRoundAt) {
-        eventLoop.execute(() -> {
-            startAt = firstRoundAt;
-            hasStartTime = true;
-        });
+        eventLoop.execute(() -> startAt = firstRoundAt);
         visitPlayers(SimulatedPlayer::scheduleEvents);
     }
 

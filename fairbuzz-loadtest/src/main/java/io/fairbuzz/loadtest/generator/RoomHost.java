@@ -10,7 +10,6 @@ import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.protocol.host.HostJson;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.PlayerGrant;
-import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.TokenResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class RoomHost {
     private static final long RETRY_MILLIS = 50;
 
+    /** The fields that the states of a room and of a show share. */
+    record Placement(String primary, List<String> replicas) {}
+
+    private final String path;
     private final HostClient client;
     private final TargetCluster cluster;
     private final ScheduledExecutorService timers;
@@ -42,10 +45,12 @@ final class RoomHost {
     RoomHost(
             int roomIndex,
             String roomId,
+            String path,
             HostClient client,
             TargetCluster cluster,
             ScheduledExecutorService timers,
             ObjIntConsumer<RoomHost> firstRulingListener) {
+        this.path = path;
         this.client = client;
         this.cluster = cluster;
         this.timers = timers;
@@ -53,7 +58,7 @@ final class RoomHost {
         history.roomIndex = roomIndex;
         history.roomId = roomId;
         primaryIndex = cluster.getCreatorIndex(roomIndex);
-        RoomState state = readState().join();
+        Placement state = readState().join();
         history.primary = state.primary();
         history.replicas = state.replicas();
         if (cluster.findNodeIndex(state.primary()) >= 0) {
@@ -66,11 +71,11 @@ final class RoomHost {
     }
 
     String getPath() {
-        return "/v1/rooms/" + history.roomId;
+        return path;
     }
 
-    CompletableFuture<RoomState> readState() {
-        return sendRequest("GET", "", null).thenApply(response -> response.decodeBody(RoomState.class));
+    CompletableFuture<Placement> readState() {
+        return sendRequest("GET", "", null).thenApply(response -> response.decodeBody(Placement.class));
     }
 
     CompletableFuture<HostResponse> sendRequest(String method, String subpath, byte @Nullable [] body) {

@@ -145,13 +145,13 @@ final class RulingReader {
     }
 
     /** Returns status 0 if the request fails. */
-    private static HostResponse awaitResponse(CompletableFuture<HostResponse> request) {
+    static HostResponse awaitResponse(CompletableFuture<HostResponse> request) {
         return request.exceptionally(
                         failure -> new HostResponse(0, failure.toString().getBytes(StandardCharsets.UTF_8)))
                 .join();
     }
 
-    private static boolean isUnavailable(HostResponse response) {
+    static boolean isUnavailable(HostResponse response) {
         return response.status() == 0 || response.isRetryable();
     }
 

@@ -148,13 +148,17 @@ final class SimulatedPlayer implements PlayerListener, Connector {
 
     void applyProxyFault(ProxyFault proxyFault, Predicate<String> isBehindProxy, long endAt) {
         Fault fault = proxyFault.fault();
-        boolean stalls = fault.action() == Fault.Action.STALL_CLIENTS;
-        if (stalls && fault.share() == 1) {
+        boolean stalls = fault.action() != Fault.Action.RESET_CLIENTS;
+        SplittableRandom random = draws.createRandom(Draws.Purpose.PROXY_FAULT, plan.key(), proxyFault.index());
+        double share = fault.share();
+        if (fault.action() == Fault.Action.STALL_PLAYERS) {
+            share = random.nextDouble() < share ? 1 : 0;
+        }
+        if (stalls && share == 1) {
             network.stallNewConnections(isBehindProxy, endAt);
         }
-        SplittableRandom random = draws.createRandom(Draws.Purpose.PROXY_FAULT, plan.key(), proxyFault.index());
         for (DelayedConnection connection : network.getConnections()) {
-            if (random.nextDouble() < fault.share() && isBehindProxy.test(connection.getEndpoint())) {
+            if (random.nextDouble() < share && isBehindProxy.test(connection.getEndpoint())) {
                 long nowMicros = loop.getTimeMicros();
                 if (!stalls && !ServiceFaults.includesReset(fault.share())) {
                     record.recordProxyReset(nowMicros, connection.getPeakSetupRttMicros() - record.jitterUs);
@@ -169,11 +173,11 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     }
 
     boolean hasJoinedIfInitial() {
-        return (welcomed && !isAwaitingStandby()) || !record.initial || recorder.isSeatRefused();
+        return welcomed || !record.initial || recorder.isSeatRefused();
     }
 
     /** A second dial shows that a node has refused the standby. */
-    private boolean isAwaitingStandby() {
+    boolean isAwaitingStandby() {
         return expectsStandby && record.standbyDialCount <= 1 && network.countJoinedConnections() < 2;
     }
 
@@ -288,7 +292,7 @@ final class SimulatedPlayer implements PlayerListener, Connector {
     /** The initial joins precede the measurement, so a stalled link must not postpone round 1. */
     private long drawOneWayMicros(long time) {
         long delayMicros = link.drawOneWayMicros(time - loop.getStartAt());
-        return (record.initial && (record.welcomeReadAt == 0 || (!loop.hasStartTime() && isAwaitingStandby())))
+        return (record.initial && record.welcomeReadAt == 0)
                 ? Math.min(delayMicros, MAX_INITIAL_JOIN_DELAY_MICROS)
                 : delayMicros;
     }
@@ -354,8 +358,9 @@ final class SimulatedPlayer implements PlayerListener, Connector {
 
     private PlayerSession createSession() {
         SplittableRandom random = draws.createRandom(Draws.Purpose.SESSION, plan.key(), reloadCount);
-        ClientMessage.Join join =
-                new ClientMessage.Join(grant.token(), HexFormat.of().toHexDigits(random.nextLong()));
+        ClientMessage.Join join = new ClientMessage.Join(
+                        grant.token(), HexFormat.of().toHexDigits(random.nextLong()))
+                .withAcceptedTimeouts();
         PlayerSession created = new PlayerSession(join, grant.endpoints(), this, ownClock, random, this);
         created.setStandbyMode(standbyMode);
         return created;

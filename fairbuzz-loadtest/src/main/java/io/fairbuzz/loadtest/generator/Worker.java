@@ -3,6 +3,7 @@ package io.fairbuzz.loadtest.generator;
 import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.history.ShowFiles;
 import io.fairbuzz.loadtest.workload.Draws;
 import io.fairbuzz.loadtest.workload.PlayerPlan;
 import io.fairbuzz.loadtest.workload.Population;
@@ -32,6 +33,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Plays one worker's rooms and players. One thread calls the phases in the order of their declaration. */
 final class Worker implements AutoCloseable {
@@ -40,6 +42,7 @@ final class Worker implements AutoCloseable {
 
     private static final int MAX_CONCURRENT_ROOM_REQUESTS = 8;
     private static final int PROBED_ROOM_INTERVAL = 64;
+    private static final long STANDBY_TIMEOUT_MICROS = 90_000_000;
     private static final long POLL_INTERVAL_MILLIS = 250;
     private static final long MIN_COLLECTION_INTERVAL_MICROS = 2_000_000;
     private static final long COLLECTION_LEAD_MICROS = 800_000;
@@ -59,6 +62,9 @@ final class Worker implements AutoCloseable {
     private final List<RoomHost> rooms = new ArrayList<>();
     private final Map<JudgementDriver, Thread> judgementThreads = new LinkedHashMap<>();
     private volatile List<SimulatedPlayer> largestRoomPlayers = List.of();
+
+    /** Null unless the workload has a show and this is worker 0. */
+    private volatile @Nullable ShowHost showHost;
 
     /** {@code firstRulingListener} gets each round when a player of room 0 first reads its ruling. */
     Worker(WorkerOptions options, IntConsumer firstRulingListener) throws IOException {
@@ -82,12 +88,26 @@ final class Worker implements AutoCloseable {
         record PreparedRoom(RoomHost host, List<PlayerPlan> plans, List<PlayerGrant> grants) {}
         Map<Integer, List<PlayerPlan>> plansByRoom = population.listPlayers(options.workerIndex()).stream()
                 .collect(Collectors.groupingBy(PlayerPlan::roomIndex));
+        Workload.Show show = workload.show();
+        boolean isHugeGame = show != null && show.hidesRooms();
+        List<String> roomIds = show == null || isHugeGame
+                ? options.roomIds()
+                : TargetCluster.listShowRooms(client, options.roomIds().getFirst(), workload.seed());
+        if (show != null && options.workerIndex() == 0) {
+            showHost = new ShowHost(
+                    client,
+                    options.cluster().getNodeCount(),
+                    workload,
+                    show,
+                    options.roomIds().getFirst());
+        }
         List<PreparedRoom> preparedRooms = mapConcurrently(population.listRooms(options.workerIndex()), roomIndex -> {
-            String roomId = roomIndex < options.roomIds().size()
-                    ? options.roomIds().get(roomIndex)
+            String roomId = roomIndex < roomIds.size()
+                    ? roomIds.get(roomIndex)
                     : options.cluster().createRoom(client, roomIndex);
-            RoomHost host =
-                    new RoomHost(roomIndex, roomId, client, options.cluster(), hostTimers, this::handleFirstRuling);
+            String path = isHugeGame ? TargetCluster.formatShowPath(roomId) : TargetCluster.formatRoomPath(roomId);
+            RoomHost host = new RoomHost(
+                    roomIndex, roomId, path, client, options.cluster(), hostTimers, this::handleFirstRuling);
             List<PlayerPlan> plans = plansByRoom.getOrDefault(roomIndex, List.of());
             return new PreparedRoom(
                     host,
@@ -121,7 +141,14 @@ final class Worker implements AutoCloseable {
     /** Returns whether every initial player was welcomed by {@code deadlineAt}. The others keep trying. */
     boolean joinPlayers(long deadlineAt) throws InterruptedException {
         loops.forEach(PlayerLoop::joinInitialPlayers);
-        return waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt);
+        if (!waitUntil(() -> matchAllPlayers(SimulatedPlayer::hasJoinedIfInitial), deadlineAt)) {
+            return false;
+        }
+        // A busy node postpones some standbys for minutes, and a real show would start without them.
+        waitUntil(
+                () -> matchAllPlayers(player -> !player.isAwaitingStandby()),
+                RunClock.getTimeMicros() + STANDBY_TIMEOUT_MICROS);
+        return true;
     }
 
     /** Returns when the players have received everything that they expect, or no ruling for 60 s. */
@@ -133,6 +160,9 @@ final class Worker implements AutoCloseable {
         BatchOpener batchOpener = new BatchOpener(client, workload, hostTimers);
         listHostedRooms().forEach(room -> room.scheduleQuestions(draws, bodies, startAt, batchOpener));
         loops.forEach(loop -> loop.scheduleRounds(startAt));
+        if (showHost != null) {
+            showHost.startQuestions(startAt);
+        }
         listHostedRooms().forEach(room -> startJudgementsIfDrawn(room.getHistory()));
         // Round 1 must find the host's connections open, as later rounds do.
         RunClock.sleepUntil(startAt - 1_500_000);
@@ -153,8 +183,9 @@ final class Worker implements AutoCloseable {
                         .reduce(workload.getLastWindowEndMicros(), Math::max);
         RunClock.sleepUntil(endAt + POLL_INTERVAL_MILLIS * 1000);
         visitPlayers(SimulatedPlayer::cancelJoin);
-        BooleanSupplier isSettled =
-                () -> rooms.stream().allMatch(RoomHost::isSettled) && matchAllPlayers(SimulatedPlayer::isSettled);
+        BooleanSupplier isSettled = () -> (showHost == null || showHost.isSettled())
+                && rooms.stream().allMatch(RoomHost::isSettled)
+                && matchAllPlayers(SimulatedPlayer::isSettled);
         long rulingCount;
         do {
             rulingCount = getProgress().rulingCount();
@@ -162,6 +193,15 @@ final class Worker implements AutoCloseable {
                 && getProgress().rulingCount() > rulingCount);
         // A question that opened after its ruling was read would count as lost.
         hostTimers.shutdownNow();
+    }
+
+    /** Reads the show's rulings into {@code files}, if this worker is its host. */
+    void writeShowHistory(ShowFiles files) throws IOException, InterruptedException {
+        if (showHost != null) {
+            // Keeps the reads out of other workers' last round.
+            TimeUnit.MICROSECONDS.sleep(SimulatedPlayer.LAST_DUPLICATE_MICROS);
+            showHost.writeHistory(files);
+        }
     }
 
     /** Reads the stored rulings, disconnects the players, and returns the history by ascending room index. */
@@ -241,6 +281,9 @@ final class Worker implements AutoCloseable {
         RoomHistory history = room.getHistory();
         if (history.roomIndex == 0) {
             firstRulingListener.accept(round);
+            if (showHost != null) {
+                showHost.probeRuling(round);
+            }
         }
         if (round <= history.questions.size()
                 && (history.roomIndex % PROBED_ROOM_INTERVAL == 0
@@ -251,7 +294,8 @@ final class Worker implements AutoCloseable {
 
     private List<RoomHost> listHostedRooms() {
         return rooms.stream()
-                .filter(room -> population.getHostWorker(room.getHistory().roomIndex) == options.workerIndex())
+                .filter(room -> workload.show() == null
+                        && population.getHostWorker(room.getHistory().roomIndex) == options.workerIndex())
                 .toList();
     }
 
@@ -263,7 +307,7 @@ final class Worker implements AutoCloseable {
         return loops.stream().allMatch(loop -> loop.matchAllPlayers(condition));
     }
 
-    private static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> blockingFunction) {
+    static <T, R> List<R> mapConcurrently(List<T> inputs, Function<T, R> blockingFunction) {
         return inputs.stream()
                 .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_ROOM_REQUESTS, blockingFunction))
                 .toList();

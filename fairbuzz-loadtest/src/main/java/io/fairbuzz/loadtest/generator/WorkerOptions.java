@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The part of a run that one worker plays.
  *
- * @param roomIds the IDs of the first rooms, which exist already; they include every shared room
+ * @param roomIds the IDs of the first rooms, which exist already; they include every shared room. For a show, its ID alone
  * @param threadCount the number of event loops for players
  * @param loopCpus the CPU of each event loop, or an empty list for no affinity
  */

@@ -6,6 +6,7 @@ import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.faults.ProxyFault;
 import io.fairbuzz.loadtest.generator.WorkerMessage.Phase;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.history.ShowFiles;
 import io.fairbuzz.loadtest.report.OutputDirectory;
 import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
@@ -133,6 +134,7 @@ public record WorkerRunner(WorkerOptions options, Path outputDirectory) {
     }
 
     private Findings writeResults(Worker worker, long startAt) throws IOException, InterruptedException {
+        worker.writeShowHistory(new ShowFiles(outputDirectory));
         List<RoomHistory> history = worker.collectHistory();
         CompilerControl.resumeOptimization();
         return new OutputDirectory(outputDirectory, options.workload(), options.workerCount())

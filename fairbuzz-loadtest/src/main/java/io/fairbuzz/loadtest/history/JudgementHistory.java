@@ -12,6 +12,9 @@ public final class JudgementHistory {
     /** A read of an outcome that began after {@code judgement} was acknowledged. */
     public record OutcomeRead(Judgement judgement, Outcome outcome) {}
 
+    /** An answer past the cutoff that the host has read as accepted. */
+    public record UnrankedAnswer(int question, String playerId) {}
+
     /**
      * A room with one ruling whose deletion was acknowledged.
      *
@@ -25,6 +28,9 @@ public final class JudgementHistory {
 
     public List<OutcomeRead> reads = new ArrayList<>();
     public List<Deletion> deletions = new ArrayList<>();
+
+    /** Only the winners that a judgement names are read. */
+    public List<UnrankedAnswer> unrankedAnswers = new ArrayList<>();
 
     /** The feed's events of this room and the deleted ones, read after the run. */
     public List<FeedEvent> events = new ArrayList<>();

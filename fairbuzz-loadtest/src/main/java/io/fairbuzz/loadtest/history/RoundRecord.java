@@ -2,6 +2,7 @@ package io.fairbuzz.loadtest.history;
 
 import io.fairbuzz.loadtest.workload.Draws.Honesty;
 import io.fairbuzz.protocol.player.ServerMessage;
+import io.fairbuzz.protocol.show.ChoiceCount;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,12 @@ public final class RoundRecord {
     public int rank;
     public long rankedUs;
 
+    /** The rank in a visible room of a show, or 0. */
+    public int roomRank;
+
+    /** Of the ruling's {@code show} field, or 0. */
+    public long showFingerprint;
+
     /** Two copies of the ruling differed. */
     public boolean rulingInconsistent;
 
@@ -113,6 +120,19 @@ public final class RoundRecord {
             hash = mixHash(mixHash(mixHash(hash, entry.rank()), entry.playerId().hashCode()), entry.reactionMicros());
         }
         return hash;
+    }
+
+    /** Returns 0 for null. */
+    public static long computeFingerprint(ServerMessage.@Nullable ShowSummary show) {
+        if (show == null) {
+            return 0;
+        }
+        long hash = mixHash(show.showId().hashCode(), show.question());
+        hash = mixHash(hash, Objects.requireNonNullElse(show.correctCount(), -1));
+        for (ChoiceCount listed : show.choiceCounts()) {
+            hash = mixHash(mixHash(hash, listed.choice().hashCode()), listed.count());
+        }
+        return mixHash(hash, Objects.requireNonNullElse(show.roomRankedCount(), -1));
     }
 
     public void recordCutoff(long cutoffUs) {
@@ -144,7 +164,11 @@ public final class RoundRecord {
         long fingerprint = computeFingerprint(ruling.digest(), ruling.winner(), ruling.rankedCount(), ruling.top());
         int ownRank = Objects.requireNonNullElse(ruling.you().rank(), 0);
         long ownReactionUs = Objects.requireNonNullElse(ruling.you().reactionMicros(), 0L);
+        int ownRoomRank = Objects.requireNonNullElse(ruling.you().roomRank(), 0);
+        long ownShowFingerprint = computeFingerprint(ruling.show());
         if (status == null) {
+            roomRank = ownRoomRank;
+            showFingerprint = ownShowFingerprint;
             rulingReadAt = readAt;
             rulingDelayUs = delayUs;
             rulingFingerprint = fingerprint;
@@ -157,6 +181,8 @@ public final class RoundRecord {
                 || !ruling.you().status().equals(status)
                 || !Objects.equals(ruling.you().reason(), statusReason)
                 || ownRank != rank
+                || ownRoomRank != roomRank
+                || ownShowFingerprint != showFingerprint
                 || ownReactionUs != rankedUs;
     }
 

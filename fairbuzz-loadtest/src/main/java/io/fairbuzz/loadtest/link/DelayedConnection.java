@@ -8,6 +8,7 @@ import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
     private final DelayedConnector link;
     private final Scheduler scheduler;
     private final Listener session;
-    private final String endpoint;
+    private String endpoint;
     private @Nullable Connection socket;
     private @Nullable ClientMessage deferredMessage;
     private @Nullable String closeReason;
@@ -55,6 +56,7 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         return peakSetupRttMicros;
     }
 
+    /** Returns the dialed URL until the welcome, and then the serving node's own, because a load balancer may have chosen another node. */
     public String getEndpoint() {
         return endpoint;
     }
@@ -224,8 +226,9 @@ public final class DelayedConnection implements Connection, Connection.Listener 
         arrivalMicros = Math.max(receivedMicros, stalledUntilMicros);
         arrivalErrorMicros = errorMicros;
         long dueMicros = advanceDownlink(arrivalMicros);
-        if (message instanceof ServerMessage.Welcome) {
+        if (message instanceof ServerMessage.Welcome welcome) {
             welcomed = true;
+            endpoint = Objects.requireNonNullElse(welcome.endpoint(), endpoint);
             joinDelayMicros += dueMicros - arrivalMicros;
         }
         link.observer().onRead(this, message, dueMicros - arrivalMicros);

@@ -8,6 +8,10 @@ public enum Latency {
     ORACLE_WAIT,
     /** From writing a room's last needed frame to each player's socket yielding the ruling, if nobody is silent. */
     SERVICE_LAG,
+    /** From the commit of a show's last seal, or from the host's release, to each player's socket yielding the ruling. */
+    SEAL_TO_RANK,
+    /** From the scheduled end of a show's answer window to the ruling reaching each player. */
+    WINDOW_END_TO_RANK,
     /** From the first socket of a room yielding the ruling to each one yielding it. */
     RULING_FAN_OUT,
     /** From the first socket of a room yielding the ruling to the host's long poll returning all of it, or 0 if earlier. */

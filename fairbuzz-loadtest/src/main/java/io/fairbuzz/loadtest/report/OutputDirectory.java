@@ -3,17 +3,19 @@ package io.fairbuzz.loadtest.report;
 import io.fairbuzz.loadtest.faults.FaultEvent;
 import io.fairbuzz.loadtest.history.HistoryFile;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.history.ShowFiles;
 import io.fairbuzz.loadtest.workload.Population;
 import io.fairbuzz.loadtest.workload.Workload;
 import io.fairbuzz.protocol.host.HostJson;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result files of one run of {@code workload} on {@code workerCount} workers. */
@@ -35,12 +37,13 @@ public record OutputDirectory(Path path, Workload workload, int workerCount) {
         }
     }
 
-    /** Writes a worker's history, and checks its unshared rooms. Shared rooms are checked by {@link #mergeResults}. */
+    /** Writes a worker's history, and checks its unshared rooms. Shared rooms and shows are checked by {@link #mergeResults}. */
     public Summary writeWorkerResults(int workerIndex, long startAt, List<RoomHistory> rooms) throws IOException {
-        int sharedRoomCount = new Population(workload, workerCount).getSharedRoomCount();
+        int sharedRoomCount =
+                workload.show() == null ? new Population(workload, workerCount).getSharedRoomCount() : rooms.size();
         List<RoomHistory> ownRooms = rooms.subList(sharedRoomCount, rooms.size());
         HistoryFile.writeRooms(path.resolve("history-" + workerIndex + ".jsonl.gz"), startAt, ownRooms);
-        if (sharedRoomCount > 0) {
+        if (hasSharedHistories()) {
             HistoryFile.writeRooms(getSharedHistoryFile(workerIndex), startAt, rooms.subList(0, sharedRoomCount));
         }
         Summary summary = new Summary();
@@ -52,11 +55,9 @@ public record OutputDirectory(Path path, Workload workload, int workerCount) {
     /** Merges the files of all workers into report.json and rooms.csv. */
     public Report mergeResults(@Nullable ServerUsage usage, CpuCosts costs, List<FaultEvent> faults)
             throws IOException {
-        boolean hasSharedRooms = new Population(workload, workerCount).getSharedRoomCount() > 0;
         RunIdentity expectedRun = identifyRun(readSummary(0).run().startAt());
         Summary total = new Summary();
         total.roomRows.add(QuestionMeasures.ROW_HEADER);
-        List<RoomHistory> parts = new ArrayList<>();
         for (int workerIndex = 0; workerIndex < workerCount; workerIndex++) {
             SummaryFile file = readSummary(workerIndex);
             if (!file.run().equals(expectedRun)) {
@@ -64,17 +65,41 @@ public record OutputDirectory(Path path, Workload workload, int workerCount) {
                         getSummaryFile(workerIndex) + " belongs to " + file.run() + ", expected " + expectedRun);
             }
             total.addSummary(file.summary());
-            if (hasSharedRooms) {
-                parts.addAll(HistoryFile.readRooms(getSharedHistoryFile(workerIndex)));
-            }
         }
-        Map<Integer, RoomHistory> sharedRooms = new TreeMap<>();
-        parts.forEach(part -> sharedRooms.merge(part.roomIndex, part, RoomHistory::addPart));
-        sharedRooms.values().forEach(room -> total.addRoom(room, workload));
+        List<RoomHistory> sharedRooms = hasSharedHistories() ? readSharedRooms() : List.of();
+        if (workload.show() == null) {
+            sharedRooms.forEach(room -> total.addRoom(room, workload));
+        } else {
+            // The clocks of several workers differ.
+            sharedRooms.forEach(room -> room.merged = workerCount > 1);
+            total.addShow(new ShowFiles(path).readHistory(), sharedRooms, workload);
+        }
         Report report = Report.buildReport(workload, total, expectedRun.startAt(), usage, costs, faults);
         Files.write(path.resolve("rooms.csv"), total.roomRows);
         Files.writeString(path.resolve("report.json"), report.json().toPrettyString() + "\n");
         return report;
+    }
+
+    private boolean hasSharedHistories() {
+        return workload.show() != null || new Population(workload, workerCount).getSharedRoomCount() > 0;
+    }
+
+    private List<RoomHistory> readSharedRooms() {
+        Map<Integer, RoomHistory> rooms = new TreeMap<>();
+        IntStream.range(0, workerCount)
+                .parallel()
+                .mapToObj(this::readSharedHistory)
+                .flatMap(List::stream)
+                .forEachOrdered(part -> rooms.merge(part.roomIndex, part, RoomHistory::addPart));
+        return List.copyOf(rooms.values());
+    }
+
+    private List<RoomHistory> readSharedHistory(int workerIndex) {
+        try {
+            return HistoryFile.readRooms(getSharedHistoryFile(workerIndex));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private RunIdentity identifyRun(long startAt) {

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 final class QuestionMeasures {
     static final String ROW_HEADER = "room_index,room_id,round,primary,replicas,gateways,ruling_wait_p50_ms,"
             + "ruling_wait_max_ms,oracle_wait_p50_ms,oracle_wait_max_ms,service_lag_p50_ms,service_lag_max_ms,"
-            + "prompt_lag_p50_ms,prompt_lag_max_ms";
+            + "prompt_lag_p50_ms,prompt_lag_max_ms,player_count,opened_ms,last_input_ms,last_ruling_ms";
 
     /** A server must have stopped awaiting a player who went silent this long before the question. */
     private static final long SILENCE_DETECTION_MICROS = 10_000_000;
@@ -46,6 +46,18 @@ final class QuestionMeasures {
         return latencies;
     }
 
+    /** Adds the latencies of a show. {@code sealedAt} is 0 if it is unknown. */
+    void addShowSamples(long sealedAt, long windowEndAt) {
+        for (RoundRecord record : records) {
+            if (record.rulingReadAt != 0 && sealedAt != 0) {
+                addSample(Latency.SEAL_TO_RANK, record.rulingReadAt - sealedAt);
+            }
+            if (record.rulingDeliveredAt != 0) {
+                addSample(Latency.WINDOW_END_TO_RANK, record.rulingDeliveredAt - windowEndAt);
+            }
+        }
+    }
+
     LongStream streamAnswerWriteTimes() {
         return records.stream()
                 .filter(record -> record.answered && record.writtenAt != 0)
@@ -69,7 +81,21 @@ final class QuestionMeasures {
                             ? ","
                             : samples.get(samples.size() / 2) / 1000.0 + "," + samples.getLast() / 1000.0);
         }
+        long lastRulingReadAt = records.stream()
+                .filter(record -> record.rulingReadAt != 0)
+                .mapToLong(record -> record.rulingReadAt)
+                .max()
+                .orElse(0);
+        cells.add(String.valueOf(records.size()));
+        cells.add(formatOffset(question.openedAt));
+        cells.add(formatOffset(hasSilentPlayer ? 0 : lastNeededWriteAt));
+        cells.add(formatOffset(lastRulingReadAt));
         return String.join(",", cells);
+    }
+
+    /** Returns the milliseconds from the scheduled question to {@code time}, or an empty cell if that is 0. */
+    private String formatOffset(long time) {
+        return time == 0 ? "" : String.valueOf((time - question.scheduledAt) / 1000.0);
     }
 
     private void addInput(PlayerRecord player, long firstRulingReadAt) {

@@ -2,15 +2,19 @@ package io.fairbuzz.loadtest.report;
 
 import io.fairbuzz.loadtest.check.Findings;
 import io.fairbuzz.loadtest.check.HistoryChecker;
+import io.fairbuzz.loadtest.check.ShowChecker;
 import io.fairbuzz.loadtest.history.PlayerRecord;
 import io.fairbuzz.loadtest.history.QuestionRecord;
 import io.fairbuzz.loadtest.history.RoomHistory;
+import io.fairbuzz.loadtest.history.ShowHistory;
+import io.fairbuzz.loadtest.history.ShowQuestionRecord;
 import io.fairbuzz.loadtest.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** The findings and measures of a set of rooms. The summaries of disjoint sets add up. Not thread-safe. */
 public final class Summary {
@@ -31,8 +35,27 @@ public final class Summary {
     /** Checks and measures the complete history of a room. */
     public void addRoom(RoomHistory room, Workload workload) {
         HistoryChecker.checkRoom(room, _ -> workload.question(), findings);
+        measureRoom(room, workload, question -> new QuestionMeasures(room, question));
+    }
+
+    /** Checks and measures the complete history of a show, as that of one room. */
+    public void addShow(ShowHistory show, List<RoomHistory> rooms, Workload workload) {
+        ShowChecker.checkShow(show, rooms, _ -> workload.question(), findings);
+        RoomHistory joined = show.joinRooms(rooms);
+        measureRoom(joined, workload, question -> {
+            ShowQuestionRecord record = show.questions.get(question.round - 1);
+            QuestionMeasures measures = new QuestionMeasures(joined, question);
+            measures.addShowSamples(
+                    Math.max(record.lastSealAt, record.releaseSentAt),
+                    question.scheduledAt + workload.question().windowMicros());
+            return measures;
+        });
+    }
+
+    private void measureRoom(
+            RoomHistory room, Workload workload, Function<QuestionRecord, QuestionMeasures> measureQuestion) {
         for (QuestionRecord question : room.questions) {
-            QuestionMeasures measures = new QuestionMeasures(room, question);
+            QuestionMeasures measures = measureQuestion.apply(question);
             measures.getLatencies()
                     .forEach((latency, values) ->
                             values.forEach(getDistribution(question.round, latency)::recordMicros));

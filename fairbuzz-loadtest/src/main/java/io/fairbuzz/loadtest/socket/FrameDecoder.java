@@ -22,9 +22,9 @@ final class FrameDecoder {
     private static final int MAX_ENTRY_COUNT = 1024;
     private static final int MAX_DIGIT_COUNT = 18;
     private static final String STAMP_FIELD = ",\"stamp\":\"";
-    private static final String OUTCOME_FIELD = "],\"you\":{";
+    private static final String OUTCOME_FIELD = ",\"you\":{";
     private static final String EMPTY_RULING_PREFIX =
-            "{\"type\":\"ruling\",\"question\":0,\"digest\":\"\",\"winner\":null,\"ranked_count\":0,\"top\":[";
+            "{\"type\":\"ruling\",\"question\":0,\"digest\":\"\",\"winner\":null,\"ranked_count\":0,\"top\":[]";
 
     private final Map<String, Prompt> promptsByPrefix = new HashMap<>();
     private final Map<String, Ruling> rulingsByPrefix = new HashMap<>();
@@ -54,6 +54,9 @@ final class FrameDecoder {
         position = 0;
         long id = readNumber("{\"type\":\"ping\",\"id\":", Long.MAX_VALUE);
         long nextMillis = readNumber(",\"next_ms\":", Integer.MAX_VALUE);
+        if (endsWith(",\"standby_permit\":false}")) {
+            return new ServerMessage.Ping(id, (int) nextMillis, false);
+        }
         return endsWith("}") ? new ServerMessage.Ping(id, (int) nextMillis) : null;
     }
 

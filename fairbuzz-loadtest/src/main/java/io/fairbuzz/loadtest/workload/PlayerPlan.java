@@ -16,6 +16,10 @@ public record PlayerPlan(int slot, int generation, int roomIndex, long joinMicro
     }
 
     public String playerId() {
+        return formatPlayerId(slot, generation);
+    }
+
+    public static String formatPlayerId(int slot, int generation) {
         return generation == 0 ? "p" + slot : "p" + slot + "-" + generation;
     }
 }

@@ -22,6 +22,14 @@ public record QuestionRules(
         return body.setAll(fields);
     }
 
+    public QuestionRules withExcludedPlayers(Set<String> playerIds) {
+        return new QuestionRules(fields, windowMicros, minReactionMicros, correctChoices, closeAfter, playerIds);
+    }
+
+    public QuestionRules withoutCloseAfter() {
+        return new QuestionRules(fields, windowMicros, minReactionMicros, correctChoices, null, excludedPlayers);
+    }
+
     /** Returns whether an answer with {@code choice} can win. */
     public boolean isQualifying(@Nullable String choice) {
         return correctChoices == null || (choice != null && correctChoices.contains(choice));

@@ -1,6 +1,7 @@
 package io.fairbuzz.loadtest.workload;
 
 import io.fairbuzz.loadtest.faults.Fault;
+import io.fairbuzz.loadtest.faults.Regions;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +25,15 @@ public record Workload(
         double churnPerRound,
         double judgementShare,
         Host host,
+        @Nullable Show show,
         List<JoinEvent> joinEvents,
         List<LinkEvent> linkEvents,
+        Regions regions,
         List<Fault> faults) {
+
+    public boolean hasRegions() {
+        return !regions.equals(Regions.NONE);
+    }
 
     public long getRoundStartMicros(int round) {
         return (round - 1) * roundIntervalMicros;
@@ -60,8 +67,10 @@ public record Workload(
                 churnPerRound,
                 judgementShare,
                 host,
+                show,
                 joinEvents,
                 linkEvents,
+                regions,
                 newFaults);
     }
 
@@ -95,6 +104,20 @@ public record Workload(
      * @param longPolls whether the host waits for every whole ruling
      */
     public record Host(int batchSize, boolean longPolls) {}
+
+    /**
+     * Ranks all players together.
+     *
+     * @param hidesRooms whether the service creates the rooms. The workload then has one room
+     * @param scheduled whether the host sends all questions ahead, with {@code open_at}
+     * @param releaseDelayMicros from the host's read of a ruling to its release, or null to publish at once
+     * @param extraPlayerCount null without elimination; otherwise, the number of players whom every question admits
+     */
+    public record Show(
+            boolean hidesRooms,
+            boolean scheduled,
+            @Nullable Long releaseDelayMicros,
+            @Nullable Integer extraPlayerCount) {}
 
     public record JoinEvent(long startMicros, long durationMicros, int playerCount) {}
 

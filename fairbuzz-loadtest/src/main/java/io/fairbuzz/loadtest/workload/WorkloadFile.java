@@ -8,12 +8,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fairbuzz.loadtest.faults.Fault;
+import io.fairbuzz.loadtest.faults.Regions;
 import io.fairbuzz.loadtest.workload.Workload.Behaviors;
 import io.fairbuzz.loadtest.workload.Workload.Handoff;
 import io.fairbuzz.loadtest.workload.Workload.JoinEvent;
 import io.fairbuzz.loadtest.workload.Workload.LinkClass;
 import io.fairbuzz.loadtest.workload.Workload.LinkEvent;
 import io.fairbuzz.protocol.host.HostLimits;
+import io.fairbuzz.protocol.show.ShowLimits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,8 +66,10 @@ public final class WorkloadFile {
                 "churn_per_round",
                 "judgement_share",
                 "host",
+                "show",
                 "join_events",
                 "link_events",
+                "regions",
                 "faults");
         this.fileRoundCount = root.getInt("rounds", 1, MAX_ROUND_COUNT);
         if (roundCount != null) {
@@ -127,11 +131,39 @@ public final class WorkloadFile {
                 root.getOptionalNumber("churn_per_round", 0, 1),
                 root.getOptionalNumber("judgement_share", 0, 1),
                 parseHost(root.getObject("host").allowOnly("batch_size", "long_poll")),
+                root.hasField("show") ? parseShow(root.getObject("show")) : null,
                 listEvents("join_events").stream().map(this::parseJoinEvent).toList(),
                 listEvents("link_events").stream()
                         .map(event -> parseLinkEvent(event, links))
                         .toList(),
+                root.hasField("regions") ? parseRegions(root.getObject("regions")) : Regions.NONE,
                 listEvents("faults").stream().map(this::parseFault).toList());
+    }
+
+    private static Regions parseRegions(JsonFields fields) {
+        fields.allowOnly("min_rtt_ms", "max_rtt_ms");
+        long minMicros = fields.getMicros("min_rtt_ms", 0);
+        return new Regions(minMicros, fields.getMicros("max_rtt_ms", Math.max(1, minMicros / 1000)));
+    }
+
+    private Workload.Show parseShow(JsonFields fields) {
+        fields.allowOnly("kind", "scheduled", "release_delay_ms", "elimination");
+        for (String name : List.of("prompt_spread_ms", "judgement_share", "host")) {
+            if (root.hasField(name)) {
+                throw new IllegalArgumentException(name + " and show exclude each other");
+            }
+        }
+        boolean hidesRooms =
+                fields.getOneOf("kind", List.of("rooms", "one_game")).equals("one_game");
+        root.getInt("rooms", 1, hidesRooms ? 1 : ShowLimits.MAX_ROOM_COUNT);
+        JsonFields elimination = fields.getObject("elimination").allowOnly("extra_players");
+        return new Workload.Show(
+                hidesRooms,
+                fields.getFlag("scheduled"),
+                fields.hasField("release_delay_ms") ? fields.getMicros("release_delay_ms", 0) : null,
+                fields.hasField("elimination")
+                        ? elimination.getInt("extra_players", 0, ShowLimits.MAX_EXTRA_PLAYER_COUNT)
+                        : null);
     }
 
     private RoomSizes parseRoomSizes(int meanSize) {
@@ -149,7 +181,20 @@ public final class WorkloadFile {
 
     private static QuestionRules parseQuestion(JsonFields fields) {
         fields.allowOnly(
-                "prompt", "answer_window_ms", "min_reaction_ms", "correct_choices", "close_after", "excluded_players");
+                "prompt",
+                "answer_window_ms",
+                "min_reaction_ms",
+                "correct_choices",
+                "close_after",
+                "excluded_players",
+                "grading",
+                "points",
+                "reveal");
+        // The generator sends a correct choice's exact bytes or "incorrect", which text grading treats like exact
+        // grading.
+        if (!List.of("exact", "text").contains(fields.getNode().path("grading").asText("exact"))) {
+            throw new IllegalArgumentException("question.grading must be \"exact\" or \"text\"");
+        }
         JsonFields closeAfter = fields.getObject("close_after").allowOnly("answer_count", "trailing_ms");
         return new QuestionRules(
                 fields.getNode(),
@@ -313,6 +358,9 @@ public final class WorkloadFile {
         Fault.Action action = parseEnum(fields, "action", Fault.Action.values());
         if (!action.isProxyFault()) {
             fields.allowOnly("round", "offset_ms", "action", "target", "duration_ms", "trigger");
+        }
+        if (action == Fault.Action.KILL_REGION && !root.hasField("regions")) {
+            throw new IllegalArgumentException("the fault action kill_region requires regions");
         }
         boolean needsTarget = action != Fault.Action.KILL_ALL && !action.isProxyFault();
         long durationMicros = action == Fault.Action.RESET_CLIENTS

@@ -17,6 +17,7 @@ import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,8 +75,8 @@ class HistoryCheckerTest {
                         room -> room.getRound("c").reportedUs++),
                 new Defect(
                         Violation.IMPOSSIBLE_TIME_ACCEPTED,
-                        "400 ms within exactly 370 ms",
-                        room -> room.getRound("c").exactRoundTripUs = 370_000),
+                        "400 ms within exactly 356 ms",
+                        room -> room.getRound("c").exactRoundTripUs = 356_000),
                 new Defect(Violation.FALSE_REFUSAL_REASON, "400 ms as a false start", room -> {
                     room.getRound("c").reply = "false_start";
                     room.publishRuling("a", "b");
@@ -169,8 +170,8 @@ class HistoryCheckerTest {
                     room.publishRuling("a", "b");
                 }),
                 new Defect(Violation.COUNTED_TWICE, "two entries", room -> room.publishRuling("a", "b", "b", "c")),
-                new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "448 ms within 427 ms", room -> {
-                    room.setReaction("c", 448_000);
+                new Defect(Violation.IMPOSSIBLE_TIME_ACCEPTED, "462 ms within 427 ms", room -> {
+                    room.setReaction("c", 462_000);
                     room.publishRuling("a", "b", "c");
                 }),
                 new Defect(Violation.INVALID_ANSWER_ACCEPTED, "unknown player", room -> room.room.players.removeLast()),
@@ -213,7 +214,10 @@ class HistoryCheckerTest {
 
     @Test
     void everyKindHasADefect() {
-        assertThat(listDefects()).extracting(Defect::expectedKind).contains(Violation.values());
+        assertThat(Stream.concat(
+                        listDefects().stream().map(Defect::expectedKind),
+                        ShowCheckerTest.listDefects().stream().map(ShowCheckerTest.Defect::expectedKind)))
+                .contains(Violation.values());
     }
 
     @Test

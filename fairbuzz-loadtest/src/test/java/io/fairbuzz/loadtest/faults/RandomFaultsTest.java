@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.loadtest.faults.Fault.Action;
 import io.fairbuzz.loadtest.faults.Fault.Target;
 import io.fairbuzz.loadtest.faults.Fault.Trigger;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,9 @@ class RandomFaultsTest {
                 .isEqualTo(RandomFaults.generate(1, 200, 10_000))
                 .isNotEqualTo(RandomFaults.generate(2, 200, 10_000))
                 .allMatch(fault -> fault.durationMs() <= 5000);
-        assertThat(faults).extracting(Fault::action).contains(Action.values());
+        assertThat(faults)
+                .extracting(Fault::action)
+                .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(Action.STALL_PLAYERS, Action.KILL_REGION)));
         assertThat(faults).extracting(Fault::target).contains(Target.values());
         assertThat(faults)
                 .extracting(Fault::trigger)

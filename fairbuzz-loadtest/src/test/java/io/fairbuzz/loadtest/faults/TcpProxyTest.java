@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class TcpProxyTest {
@@ -36,6 +37,24 @@ class TcpProxyTest {
             assertThatThrownBy(() -> readByte(server, 100)).isInstanceOf(SocketTimeoutException.class);
             proxy.unblock();
             assertThat(readByte(server, 10_000)).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void delaysEachDirection() throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        Duration delay = new Regions(40_000, 80_000).getOneWayDelay(1, 5);
+        try (ServerSocket listener = new ServerSocket(0, 1, loopback);
+                TcpProxy proxy = new TcpProxy(listener.getLocalPort(), _ -> delay);
+                Socket client = new Socket(
+                        loopback, URI.create("//" + proxy.getAddress()).getPort());
+                Socket server = listener.accept()) {
+            long startNanos = System.nanoTime();
+            client.getOutputStream().write(1);
+            server.getOutputStream().write(readByte(server, 10_000) + 1);
+
+            assertThat(readByte(client, 10_000)).isEqualTo(2);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(Duration.ofMillis(80));
         }
     }
 

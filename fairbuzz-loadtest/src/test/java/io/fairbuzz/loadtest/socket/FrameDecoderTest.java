@@ -8,6 +8,7 @@ import io.fairbuzz.protocol.player.ServerMessage.Outcome;
 import io.fairbuzz.protocol.player.ServerMessage.Ruling;
 import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
+import io.fairbuzz.protocol.show.ChoiceCount;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -27,10 +28,23 @@ class FrameDecoderTest {
     void agreesWithTheCodecAfterAnyChangeOfOneByte() throws Exception {
         for (ServerMessage message : List.of(
                 new ServerMessage.Ping(1234, 500),
+                new ServerMessage.Ping(1234, 500, false),
                 new ServerMessage.Receipt(7, 250_000),
                 new ServerMessage.Prompt(7, "c3RhbXA", "{\"a\":1,\"stamp\":\"é\"}", 600, 0, true),
                 new ServerMessage.Prompt(7, "c3RhbXA", "1", 600, 40, false),
                 createRuling(200_000, new Outcome("ranked", 12, 250_000L, null)),
+                new Ruling(
+                        3,
+                        "d",
+                        null,
+                        0,
+                        List.of(),
+                        new Outcome("ranked", 12, 5L, null, "a", true, true, false, 2),
+                        null,
+                        null,
+                        null,
+                        new ServerMessage.ShowSummary("s0-a", 3, 1, List.of(new ChoiceCount("a", 1)), 2),
+                        null),
                 createRuling(200_000, new Outcome("refused", null, 50_000L, "false_start")))) {
             byte[] original = ServerMessageCodec.encode(message);
             assertThat(decoder.decodeMessage(original, 0, original.length)).isEqualTo(message);

@@ -23,6 +23,8 @@ class WorkloadFileTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'player': 3 | unknown field player;
+            'show': {'kind': 'game'} | show.kind must be one of
+            'show': {'kind': 'rooms'}, 'judgement_share': 0.1 | judgement_share and show exclude each other
             'behaviors': {'vanishes': 0.1} | unknown field behaviors.vanishes
             'departures': {'locks': 0.1} | unknown field departures.locks
             'departures': {'lock': 0.6, 'crash': 0.6} | departures must add up to at most 1

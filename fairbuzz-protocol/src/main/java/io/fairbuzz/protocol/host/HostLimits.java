@@ -22,6 +22,8 @@ public final class HostLimits {
     public static final int MAX_ANSWER_WINDOW_MS = 120_000;
     public static final int DEFAULT_MIN_REACTION_MS = 100;
     public static final int MAX_CORRECT_CHOICE_COUNT = 1_000;
+    public static final int MAX_REGRADED_PLAYER_COUNT = 1_000;
+    public static final int MAX_POINTS = 1_000_000;
     public static final int MAX_EXCLUDED_PLAYER_COUNT = 10_000;
     public static final int MAX_ALLOWED_PLAYER_COUNT = 10_000;
     public static final int MAX_WAIT_MS = 30_000;
@@ -38,6 +40,9 @@ public final class HostLimits {
 
     /** Limits the room count of a bulk opening times the size of its question body. */
     public static final int MAX_BULK_BYTES = 20 << 20;
+
+    public static final int MAX_MESSAGE_BYTES = 4 * 1024;
+    public static final int MAX_MESSAGE_ROOM_COUNT = 10_000;
 
     public static final int MAX_MEDIA_URL_COUNT = 16;
     public static final int MAX_MEDIA_URL_BYTES = 1_000;

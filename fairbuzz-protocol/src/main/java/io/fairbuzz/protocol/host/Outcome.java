@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param missingCount the players whom the ruling stopped awaiting; null if it precedes the upgrade to release 0.5.0
  * @param lateWinners the late answers that beat {@code winner}
  * @param judgementsMayBeMissing whether the room was open in a restored backup, after which it may have had further judgements
+ * @param maxPossibleGainMs the most by which the winner can have understated their reaction time; null if there is no bound
+ * @param marginMs from the winner to the next correct answer; null without a winner, and in a ruling before release 0.5.0
  */
 public record Outcome(
         String roomId,
@@ -30,7 +32,9 @@ public record Outcome(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<LateAnswer> lateWinners,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgementsMayBeMissing,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maxPossibleGainMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long marginMs) {
     /** Creates an outcome without {@code missingCount}. */
     public Outcome(
             String roomId,
@@ -60,6 +64,8 @@ public record Outcome(
                 winnerEntry,
                 judgements,
                 lateWinners,
-                judgementsMayBeMissing);
+                judgementsMayBeMissing,
+                null,
+                null);
     }
 }

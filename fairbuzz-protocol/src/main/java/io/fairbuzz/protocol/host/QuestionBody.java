@@ -15,7 +15,32 @@ public record QuestionBody(
         @Nullable List<String> correctChoices,
         @Nullable CloseAfter closeAfter,
         @Nullable List<String> excludedPlayers,
-        @Nullable List<String> allowedPlayers) {
+        @Nullable List<String> allowedPlayers,
+        @Nullable Grading grading,
+        @Nullable Points points,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean reveal) {
+
+    /** Creates a question with exact grading and without points. */
+    public QuestionBody(
+            JsonNode prompt,
+            int answerWindowMs,
+            int minReactionMs,
+            @Nullable List<String> correctChoices,
+            @Nullable CloseAfter closeAfter,
+            @Nullable List<String> excludedPlayers,
+            @Nullable List<String> allowedPlayers) {
+        this(
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                null,
+                null,
+                false);
+    }
 
     /** Creates a question that every seated player may answer, apart from {@code excludedPlayers}. */
     public QuestionBody(
@@ -44,17 +69,88 @@ public record QuestionBody(
 
     public QuestionBody withAnswerWindowMs(int windowMs) {
         return new QuestionBody(
-                prompt, windowMs, minReactionMs, correctChoices, closeAfter, excludedPlayers, allowedPlayers);
+                prompt,
+                windowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                grading,
+                points,
+                reveal);
     }
 
     public QuestionBody withMinReactionMs(int reactionMs) {
         return new QuestionBody(
-                prompt, answerWindowMs, reactionMs, correctChoices, closeAfter, excludedPlayers, allowedPlayers);
+                prompt,
+                answerWindowMs,
+                reactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                grading,
+                points,
+                reveal);
     }
 
     public QuestionBody withCorrectChoices(List<String> choices) {
         return new QuestionBody(
-                prompt, answerWindowMs, minReactionMs, choices, closeAfter, excludedPlayers, allowedPlayers);
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                choices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                grading,
+                points,
+                reveal);
+    }
+
+    public QuestionBody withGrading(Grading newGrading) {
+        return new QuestionBody(
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                newGrading,
+                points,
+                reveal);
+    }
+
+    /** Makes the question count in the standings. */
+    public QuestionBody withPoints(Points newPoints) {
+        return new QuestionBody(
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                grading,
+                newPoints,
+                reveal);
+    }
+
+    /** Adds the correct choices and the count of each choice to the players' ruling frames. */
+    public QuestionBody withReveal() {
+        return new QuestionBody(
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                grading,
+                points,
+                true);
     }
 
     public QuestionBody withCloseAfter(int answerCount, int trailingMs) {
@@ -65,12 +161,24 @@ public record QuestionBody(
                 correctChoices,
                 new CloseAfter(answerCount, trailingMs),
                 excludedPlayers,
-                allowedPlayers);
+                allowedPlayers,
+                grading,
+                points,
+                reveal);
     }
 
     public QuestionBody withExcludedPlayers(List<String> playerIds) {
         return new QuestionBody(
-                prompt, answerWindowMs, minReactionMs, correctChoices, closeAfter, playerIds, allowedPlayers);
+                prompt,
+                answerWindowMs,
+                minReactionMs,
+                correctChoices,
+                closeAfter,
+                playerIds,
+                allowedPlayers,
+                grading,
+                points,
+                reveal);
     }
 
     /** Lets only {@code playerIds} answer; an empty list allows nobody. */
@@ -82,6 +190,9 @@ public record QuestionBody(
                 correctChoices,
                 closeAfter,
                 excludedPlayers,
-                List.copyOf(playerIds));
+                List.copyOf(playerIds),
+                grading,
+                points,
+                reveal);
     }
 }

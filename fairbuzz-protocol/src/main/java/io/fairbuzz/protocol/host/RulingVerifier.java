@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Checks an exported ruling without contacting a node. */
 public final class RulingVerifier {
@@ -27,19 +28,30 @@ public final class RulingVerifier {
         }
         Ruling ruling = header.withRanking(
                 pages.stream().flatMap(page -> page.ranking().stream()).toList());
+        return findDefect(ruling, RulingDigest::computeDigest);
+    }
+
+    /** Like {@link #findDefect(List)}, for one whole {@code ruling} whose digest {@code computeDigest} defines. */
+    public static Optional<String> findDefect(Ruling ruling, Function<Ruling, String> computeDigest) {
         if (ruling.ranking().size() != ruling.rankedCount()) {
             return Optional.of("ranking has " + ruling.ranking().size() + " entries, but ranked_count="
                     + ruling.rankedCount() + "; pass every page once");
         }
-        return findOrderDefect(ruling).or(() -> findWinnerDefect(ruling)).or(() -> findDigestDefect(ruling));
+        return findOrderDefect(ruling)
+                .or(() -> findWinnerDefect(ruling))
+                .or(() -> findDigestDefect(ruling, computeDigest.apply(ruling)));
     }
 
     private static Optional<String> findOrderDefect(Ruling ruling) {
         MessageDigest sha256 = RulingDigest.createSha256();
-        String tiePrefix = ruling.roomId() + ":" + ruling.question() + ":";
+        String tiePrefix = ruling.showId() == null
+                ? ruling.roomId() + ":" + ruling.question() + ":"
+                : ruling.showId() + ":" + ruling.showQuestion() + ":";
+        int tieByteCount = ruling.showId() == null ? sha256.getDigestLength() : Long.BYTES;
         Comparator<RankingEntry> order = Comparator.comparingLong(RankingEntry::reactionUs)
                 .thenComparing(
-                        entry -> sha256.digest((tiePrefix + entry.playerId()).getBytes(UTF_8)),
+                        entry -> Arrays.copyOf(
+                                sha256.digest((tiePrefix + entry.playerId()).getBytes(UTF_8)), tieByteCount),
                         Arrays::compareUnsigned);
         Set<String> playerIds = new HashSet<>();
         for (int index = 0; index < ruling.rankedCount(); index++) {
@@ -72,8 +84,7 @@ public final class RulingVerifier {
                 : Optional.of("winner=" + ruling.winner() + ", expected " + expectedWinner);
     }
 
-    private static Optional<String> findDigestDefect(Ruling ruling) {
-        String expectedDigest = RulingDigest.computeDigest(ruling);
+    private static Optional<String> findDigestDefect(Ruling ruling, String expectedDigest) {
         return ruling.digest().equalsIgnoreCase(expectedDigest)
                 ? Optional.empty()
                 : Optional.of("digest=" + ruling.digest() + ", but the content hashes to " + expectedDigest);

@@ -8,15 +8,17 @@ public sealed interface ClientMessage {
      * The first frame of a connection. {@code sessionId} is constant while the client keeps its timing state. With
      * {@code explicitLeave}, only a close with {@link CloseCodes#LEAVE_REASON} gives up the seat.
      *
+     * @param acceptsTimeouts whether the client applies {@link ServerMessage.Timeouts}, after which its receipts may wait longer
      * @param mainNode for a standby, the {@link ServerMessage.Welcome#node} of the main connection; otherwise null
      */
     record Join(
             String token,
             String sessionId,
             boolean explicitLeave,
+            boolean acceptsTimeouts,
             @Nullable String mainNode) implements ClientMessage {
         public Join(String token, String sessionId, boolean explicitLeave) {
-            this(token, sessionId, explicitLeave, null);
+            this(token, sessionId, explicitLeave, false, null);
         }
 
         public Join(String token, String sessionId) {
@@ -27,9 +29,13 @@ public sealed interface ClientMessage {
             return mainNode != null;
         }
 
+        public Join withAcceptedTimeouts() {
+            return new Join(token, sessionId, explicitLeave, true, mainNode);
+        }
+
         /** Returns this session's join for a standby of the main connection to {@code node}. */
         public Join toStandby(String node) {
-            return new Join(token, sessionId, explicitLeave, node);
+            return new Join(token, sessionId, explicitLeave, acceptsTimeouts, node);
         }
     }
 

@@ -46,6 +46,7 @@ public final class ClientMessageCodec {
                         fields.getString(Field.TOKEN),
                         getSessionId(fields),
                         fields.getBoolean(Field.EXPLICIT_LEAVE, false),
+                        fields.getBoolean(Field.ACCEPTS_TIMEOUTS, false),
                         fields.getBoolean(Field.STANDBY, false) ? fields.getString(Field.MAIN_NODE) : null);
             default ->
                 throw new MalformedMessageException(
@@ -67,6 +68,9 @@ public final class ClientMessageCodec {
             output.appendSyntax(",\"session_id\":").appendString(join.sessionId());
             if (join.explicitLeave()) {
                 output.appendSyntax(",\"explicit_leave\":true");
+            }
+            if (join.acceptsTimeouts()) {
+                output.appendSyntax(",\"accepts_timeouts\":true");
             }
             if (join.mainNode() != null) {
                 output.appendSyntax(",\"standby\":true,\"main_node\":").appendString(join.mainNode());

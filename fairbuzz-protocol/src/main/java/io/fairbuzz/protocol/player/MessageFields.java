@@ -30,6 +30,7 @@ final class MessageFields {
         TOKEN,
         SESSION_ID,
         EXPLICIT_LEAVE,
+        ACCEPTS_TIMEOUTS,
         ID,
         UNLOADING,
         QUESTION,
@@ -67,13 +68,30 @@ final class MessageFields {
         DISQUALIFIED,
         REVISION,
         URLS,
+        MESSAGE,
         NODE,
         STANDBY,
         MAIN_NODE,
         STANDBY_ENDPOINTS,
+        STANDBY_PERMIT,
+        REPLY_MS,
+        PROMOTION_MS,
         RESPONDED_COUNT,
         PLAYER_COUNT,
-        REMAINING_MS;
+        REMAINING_MS,
+        SHOW,
+        SHOW_ID,
+        CORRECT_COUNT,
+        CHOICE_COUNTS,
+        REVEAL,
+        CORRECT_CHOICES,
+        OTHER_COUNT,
+        COUNT,
+        AWAITS_GRADING,
+        CORRECT_PLAYERS,
+        POINTS,
+        ROOM_RANKED_COUNT,
+        ROOM_RANK;
 
         String getWireName() {
             return name().toLowerCase(Locale.ROOT);
@@ -171,6 +189,11 @@ final class MessageFields {
         return (int) getLong(field, Integer.MIN_VALUE, Integer.MAX_VALUE);
     }
 
+    @Nullable
+    Integer getOptionalInt(Field field) throws MalformedMessageException {
+        return hasValue(field) ? getInt(field) : null;
+    }
+
     long getMicros(Field field) throws MalformedMessageException {
         return getLong(field, 0, PlayerProtocol.MAX_REACTION_MICROS);
     }
@@ -209,7 +232,9 @@ final class MessageFields {
                 parser.skipChildren();
                 continue;
             }
-            Object value = field == Field.PROMPT ? readRawValue(parser, source) : readValue(parser, source);
+            Object value = field == Field.PROMPT || field == Field.MESSAGE
+                    ? readRawValue(parser, source)
+                    : readValue(parser, source);
             fields.values.put(field, fields.values.containsKey(field) ? INVALID_VALUE : value);
         }
         return fields;

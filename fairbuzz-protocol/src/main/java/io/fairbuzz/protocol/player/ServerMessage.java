@@ -1,5 +1,6 @@
 package io.fairbuzz.protocol.player;
 
+import io.fairbuzz.protocol.show.ChoiceCount;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,24 @@ public sealed interface ServerMessage {
     /** The node will stop. The client joins one of {@code endpoints}, and keeps this connection until it is welcomed. */
     record Move(List<String> endpoints) implements ServerMessage {}
 
-    /** Until the next ping, no gap between frames exceeds {@code nextMillis}. */
-    record Ping(long id, int nextMillis) implements ServerMessage {}
+    /**
+     * Until the next ping, no gap between frames exceeds {@code nextMillis}.
+     *
+     * @param standbyPermit null unless the node paces standbys. Then each dial of a standby needs a ping with true
+     */
+    record Ping(long id, int nextMillis, @Nullable Boolean standbyPermit) implements ServerMessage {
+        public Ping(long id, int nextMillis) {
+            this(id, nextMillis, null);
+        }
+    }
+
+    /**
+     * Extends the timeouts of this connection, on a node with many players.
+     *
+     * @param replyMillis for the reply to an answer
+     * @param promotionMillis from a promotion until the first dial, if the session has no other connection
+     */
+    record Timeouts(int replyMillis, int promotionMillis) implements ServerMessage {}
 
     /**
      * An open question.
@@ -77,6 +94,8 @@ public sealed interface ServerMessage {
      * A question's result. The components after {@code you} are null from a server of release 0.1.0.
      *
      * @param winnerEntry present whenever there is a winner, even one outside {@code top}
+     * @param awaitsGrading whether the host grades the answers. No answer is then marked as correct or incorrect
+     * @param show null unless the question is a show's. Every other component but {@code question} then describes the whole show
      */
     record Ruling(
             int question,
@@ -87,8 +106,63 @@ public sealed interface ServerMessage {
             Outcome you,
             @Nullable TopEntry winnerEntry,
             @Nullable Long cutoffMicros,
-            @Nullable String closeReason)
+            @Nullable String closeReason,
+            @Nullable ShowSummary show,
+            @Nullable Reveal reveal,
+            boolean awaitsGrading)
             implements ServerMessage {
+        public Ruling(
+                int question,
+                String digest,
+                @Nullable String winner,
+                int rankedCount,
+                List<TopEntry> top,
+                Outcome you,
+                @Nullable TopEntry winnerEntry,
+                @Nullable Long cutoffMicros,
+                @Nullable String closeReason,
+                @Nullable ShowSummary show,
+                @Nullable Reveal reveal) {
+            this(
+                    question,
+                    digest,
+                    winner,
+                    rankedCount,
+                    top,
+                    you,
+                    winnerEntry,
+                    cutoffMicros,
+                    closeReason,
+                    show,
+                    reveal,
+                    false);
+        }
+
+        public Ruling(
+                int question,
+                String digest,
+                @Nullable String winner,
+                int rankedCount,
+                List<TopEntry> top,
+                Outcome you,
+                @Nullable TopEntry winnerEntry,
+                @Nullable Long cutoffMicros,
+                @Nullable String closeReason) {
+            this(
+                    question,
+                    digest,
+                    winner,
+                    rankedCount,
+                    top,
+                    you,
+                    winnerEntry,
+                    cutoffMicros,
+                    closeReason,
+                    null,
+                    null,
+                    false);
+        }
+
         public Ruling(
                 int question,
                 String digest,
@@ -102,9 +176,44 @@ public sealed interface ServerMessage {
         /** Returns the same ruling as another player receives it. */
         public Ruling withOutcome(Outcome outcome) {
             return new Ruling(
-                    question, digest, winner, rankedCount, top, outcome, winnerEntry, cutoffMicros, closeReason);
+                    question,
+                    digest,
+                    winner,
+                    rankedCount,
+                    top,
+                    outcome,
+                    winnerEntry,
+                    cutoffMicros,
+                    closeReason,
+                    show,
+                    reveal,
+                    awaitsGrading);
         }
     }
+
+    /**
+     * The {@code reveal} field of a ruling.
+     *
+     * @param correctChoices empty if the question has none
+     * @param choiceCounts the most frequent choices, whose texts players chose
+     * @param otherCount the ranked answers that {@code choiceCounts} omits
+     */
+    record Reveal(List<String> correctChoices, List<ChoiceCount> choiceCounts, int otherCount) {}
+
+    /**
+     * The {@code show} field of a ruling.
+     *
+     * @param question the show's number of the question; the ruling has the room's
+     * @param correctCount null if the question has no correct choices
+     * @param choiceCounts the most frequent choices of the whole show
+     * @param roomRankedCount null in a huge game
+     */
+    record ShowSummary(
+            String showId,
+            int question,
+            @Nullable Integer correctCount,
+            List<ChoiceCount> choiceCounts,
+            @Nullable Integer roomRankedCount) {}
 
     /**
      * What a reloaded client has lost of the question whose ruling or prompt follows.
@@ -122,6 +231,7 @@ public sealed interface ServerMessage {
      * The {@code outcome} message: a question's result after {@code judgementCount} judgements.
      *
      * @param disqualified only those disqualified players whom the recipient's ruling shows, the recipient included
+     * @param correctPlayers likewise those whose answer is now correct; null if the ruling's grading holds
      */
     record JudgedOutcome(
             int question,
@@ -129,11 +239,50 @@ public sealed interface ServerMessage {
             boolean voided,
             @Nullable String winner,
             @Nullable TopEntry winnerEntry,
-            List<String> disqualified)
-            implements ServerMessage {}
+            List<String> disqualified,
+            @Nullable List<String> correctPlayers,
+            @Nullable List<String> correctChoices)
+            implements ServerMessage {
+        public JudgedOutcome(
+                int question,
+                int judgementCount,
+                boolean voided,
+                @Nullable String winner,
+                @Nullable TopEntry winnerEntry,
+                List<String> disqualified) {
+            this(question, judgementCount, voided, winner, winnerEntry, disqualified, null, null);
+        }
+    }
+
+    /**
+     * The totals after {@code question} and {@code judgementCount} judgements.
+     *
+     * @param showId null for a room's own standings. Otherwise {@code question} is the show's number
+     * @param you null for a spectator
+     */
+    record Standings(
+            @Nullable String showId,
+            int question,
+            int judgementCount,
+            int playerCount,
+            List<StandingsEntry> top,
+            @Nullable Score you)
+            implements ServerMessage {
+        /** Requires that both belong to one room or show. */
+        public boolean isNewerThan(Standings other) {
+            return question > other.question || (question == other.question && judgementCount > other.judgementCount);
+        }
+    }
+
+    record StandingsEntry(int rank, String playerId, long points) {}
+
+    record Score(int rank, long points) {}
 
     /** The {@code media} message: the sealed files to preload, in order. It replaces any list of a lower {@code revision}. */
     record MediaList(int revision, List<String> urls) implements ServerMessage {}
+
+    /** The {@code message} message: the host's JSON value, which replaces any of a lower {@code revision}. {@code "null"} clears it. */
+    record Message(int revision, String messageJson) implements ServerMessage {}
 
     /** The {@code error} message: the reply to a malformed frame. */
     record FrameError(String code, String detail) implements ServerMessage {}
@@ -158,7 +307,7 @@ public sealed interface ServerMessage {
         }
     }
 
-    /** The {@code you} field of a ruling. */
+    /** The {@code you} field of a ruling. In a show, {@code rank} is the show's, and {@code roomRank} is null unless the room is visible. */
     record Outcome(
             String status,
             @Nullable Integer rank,
@@ -167,7 +316,20 @@ public sealed interface ServerMessage {
             @Nullable String choice,
             @Nullable Boolean correct,
             boolean eligible,
-            boolean passed) {
+            boolean passed,
+            @Nullable Integer roomRank) {
+        public Outcome(
+                String status,
+                @Nullable Integer rank,
+                @Nullable Long reactionMicros,
+                @Nullable String reason,
+                @Nullable String choice,
+                @Nullable Boolean correct,
+                boolean eligible,
+                boolean passed) {
+            this(status, rank, reactionMicros, reason, choice, correct, eligible, passed, null);
+        }
+
         public Outcome(String status, @Nullable Integer rank, @Nullable Long reactionMicros, @Nullable String reason) {
             this(status, rank, reactionMicros, reason, null, null, true, false);
         }

@@ -9,6 +9,7 @@ import com.sun.management.ThreadMXBean;
 import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.player.ServerMessage.Outcome;
 import io.fairbuzz.protocol.player.ServerMessage.TopEntry;
+import io.fairbuzz.protocol.show.ChoiceCount;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
@@ -59,6 +60,7 @@ class PlayerCodecTest {
         for (ServerMessage message : List.of(
                 new ServerMessage.Welcome(text, text, List.of(text, "ws://b")),
                 new ServerMessage.Ping(micros, question),
+                new ServerMessage.Ping(micros, question, question > 0),
                 new ServerMessage.Prompt(question, text, json, 100, micros, true),
                 new ServerMessage.Prompt(question, text, "{\"a\": [1.50, " + json + "]}", 100, 0, false),
                 new ServerMessage.Prompt(question, text, "null", 100, 0, true),
@@ -81,6 +83,7 @@ class PlayerCodecTest {
                 new ServerMessage.Welcome("r", text, List.of(text), text, true),
                 new ServerMessage.Welcome("r", text, List.of(text), text, false, text, List.of(text, "ws://b")),
                 new ServerMessage.Progress(question, 61, 62, 1500),
+                new ServerMessage.Timeouts(12_000, 3_600),
                 new ServerMessage.Move(List.of(text, "ws://b")),
                 new ServerMessage.Recap(question, "{\"a\": 1.0}", 100, text, true),
                 new ServerMessage.MediaList(question, List.of(text)),
@@ -88,6 +91,45 @@ class PlayerCodecTest {
                 new ServerMessage.JudgedOutcome(question, 1, false, text, top.get(0), List.of(text)),
                 new ServerMessage.JudgedOutcome(question, 2, true, null, null, List.of()),
                 new ServerMessage.Ruling(question, "ab", null, 0, List.of(), new Outcome("refused", null, null, text)),
+                new ServerMessage.Ruling(
+                        question,
+                        "ab",
+                        text,
+                        900,
+                        top,
+                        new Outcome("ranked", 800, micros, null, text, true, true, false, 3),
+                        null,
+                        micros,
+                        "deadline",
+                        new ServerMessage.ShowSummary(
+                                text, 2, 500, List.of(new ChoiceCount(text, 500), new ChoiceCount("b", 400)), 60),
+                        new ServerMessage.Reveal(List.of(text), List.of(new ChoiceCount(text, 500)), 400)),
+                new ServerMessage.Ruling(
+                        question,
+                        "ab",
+                        null,
+                        0,
+                        List.of(),
+                        new Outcome("no_answer", null, null, null),
+                        null,
+                        micros,
+                        "voided",
+                        new ServerMessage.ShowSummary(text, 2, null, List.of(), null),
+                        new ServerMessage.Reveal(List.of(), List.of(), 0),
+                        true),
+                new ServerMessage.Standings(null, question, 0, 0, List.of(), null),
+                new ServerMessage.Standings(
+                        text,
+                        question,
+                        2,
+                        900,
+                        List.of(
+                                new ServerMessage.StandingsEntry(1, text, 1L << 40),
+                                new ServerMessage.StandingsEntry(2, "b", 7)),
+                        new ServerMessage.Score(800, 0)),
+                new ServerMessage.JudgedOutcome(question, 3, false, null, null, List.of(), List.of(), List.of(text)),
+                new ServerMessage.Message(question, "{\"text\":[1.50]}"),
+                new ServerMessage.Message(question, "null"),
                 new ServerMessage.FrameError("invalid_json", text),
                 new ServerMessage.Unknown(text))) {
             byte[] encoded = ServerMessageCodec.encode(message);
@@ -240,6 +282,7 @@ class PlayerCodecTest {
                 new ClientMessage.Answer(question, text, micros, null),
                 new ClientMessage.Pass(question),
                 new ClientMessage.Join(text, text, true).toStandby(text),
+                new ClientMessage.Join(text, text).withAcceptedTimeouts().toStandby(text),
                 new ClientMessage.Promote());
     }
 

@@ -2,13 +2,22 @@ package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.RestoreProgress;
+import io.fairbuzz.core.archive.StoredValue;
 import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
 import io.fairbuzz.protocol.cluster.ImportProgress;
-import io.fairbuzz.server.auth.Access;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.ErrorCode;
+import io.fairbuzz.server.api.http.RequestDispatcher;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.rooms.RestoredShards;
+import io.fairbuzz.server.auth.Scope;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
@@ -21,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Exports a checkpoint of a shard page by page, and imports such pages into a restored shard. */
 final class BackupRoutes {
-    private static final String SHARD_PATH = "/v1/cluster/shards/{shard}";
+    static final String SHARD_PATH = "/v1/cluster/shards/{shard}";
     private static final Pattern HEX_KEY = Pattern.compile("([0-9a-f]{2}){0,256}");
     private static final Pattern BACKUP_ID = Pattern.compile("[0-9a-f]{1,64}");
     private static final String COMMAND_ADVICE = "; use the `fairbuzz` command of this release";
@@ -43,9 +52,9 @@ final class BackupRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.POST, SHARD_PATH + "/checkpoints", Access.READ, this::createCheckpoint),
-                new Route(HttpMethod.GET, SHARD_PATH + "/backup", Access.READ, this::exportPage),
-                new Route(HttpMethod.POST, SHARD_PATH + "/backup", Access.WRITE, this::importPage));
+                new Route(HttpMethod.POST, SHARD_PATH + "/checkpoints", Scope.READ, this::createCheckpoint),
+                new Route(HttpMethod.GET, SHARD_PATH + "/backup", Scope.READ, this::exportPage),
+                new Route(HttpMethod.POST, SHARD_PATH + "/backup", Scope.OPERATE, this::importPage));
     }
 
     private CompletableFuture<FullHttpResponse> createCheckpoint(ApiRequest request) {
@@ -67,10 +76,18 @@ final class BackupRoutes {
         }
         int shard = parseShard(request);
         return readCheckpoint(shard, new HostRequest.ExportCheckpoint(checkpointId, afterKey))
-                .thenApply(reply -> new BackupPage(cluster.getProtocolVersion(), ((HostReply.Values) reply).values()))
+                .thenApply(reply -> new BackupPage(cluster.getProtocolVersion(), getValues(request, reply)))
                 .thenCompose(page -> shards.createView(request).filterBackup(shard, page))
                 .thenApply(page -> Responses.createResponse(
                         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_OCTET_STREAM, page.encode()));
+    }
+
+    private static List<StoredValue> getValues(ApiRequest request, HostReply reply) {
+        if (reply instanceof HostReply.ChangedValues(List<StoredValue> changes)) {
+            request.requireScope(Scope.OPERATE);
+            return changes;
+        }
+        return ((HostReply.Values) reply).values();
     }
 
     private CompletableFuture<HostReply> readCheckpoint(int shard, HostRequest.ExportCheckpoint export) {
@@ -140,7 +157,7 @@ final class BackupRoutes {
         }
     }
 
-    private static int parseShard(ApiRequest request) {
+    static int parseShard(ApiRequest request) {
         int shard = request.parseShardId("shard");
         if (shard < 0) {
             throw ApiException.createFieldError("shard", "a shard number", request.getPathParameter("shard"));

@@ -12,7 +12,16 @@ import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.Problem;
 import io.fairbuzz.protocol.host.Publication;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.FencedWrites;
+import io.fairbuzz.server.api.calls.RevealBound;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Cancellation;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.RequestDecoder;
+import io.fairbuzz.server.auth.Scope;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -40,11 +49,14 @@ final class BulkOpeningRoutes {
     }
 
     List<Route> getRoutes() {
-        return List.of(new Route(HttpMethod.POST, "/v1/questions", Access.WRITE, this::openQuestions));
+        return List.of(new Route(HttpMethod.POST, "/v1/questions", Scope.HOST, this::openQuestions).allowNamespaces());
     }
 
     private CompletableFuture<FullHttpResponse> openQuestions(ApiRequest request) {
         RequestDecoder.BulkOpening opening = RequestDecoder.decodeBulkOpening(request.body());
+        request.requireRooms(Stream.concat(opening.questions().stream(), opening.otherQuestions().stream())
+                .map(QuestionId::roomId)
+                .toList());
         Map<Integer, List<QuestionId>> questionsByShard = groupByShard(opening.questions().stream());
         FencedWrites.checkTokenScope(request, questionsByShard.size());
         if (!withholdsRulings(opening)) {
@@ -86,6 +98,7 @@ final class BulkOpeningRoutes {
     private boolean withholdsRulings(RequestDecoder.BulkOpening opening) {
         return opening.publish() == null
                 ? opening.settings().correctChoices() != null
+                        && !opening.settings().correctChoices().isEmpty()
                         && shards.getWaiter().isSupported().getAsBoolean()
                 : opening.publish() == Publication.AFTER_WINDOW;
     }

@@ -6,8 +6,15 @@ import io.fairbuzz.protocol.host.Outcome;
 import io.fairbuzz.protocol.host.QuestionState;
 import io.fairbuzz.protocol.signing.Certificate;
 import io.fairbuzz.protocol.signing.SigningKeySet;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Cancellation;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.QuestionDocuments;
+import io.fairbuzz.server.api.json.RouteParameters;
 import io.fairbuzz.server.auth.ClientSecurity;
+import io.fairbuzz.server.auth.Scope;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -33,12 +40,12 @@ final class CertificateRoutes {
                 new Route(
                         HttpMethod.GET,
                         RouteParameters.QUESTION_PATH + "/certificate",
-                        Access.READ,
+                        Scope.READ,
                         this::getCertificate),
                 new Route(
                         HttpMethod.GET,
                         SigningKeySet.PATH,
-                        Access.PUBLIC,
+                        Scope.PUBLIC,
                         _ -> CompletableFuture.supplyAsync(this::getPublicKeys, workers)));
     }
 

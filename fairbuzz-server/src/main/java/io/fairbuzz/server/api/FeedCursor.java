@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.server.api.http.ApiException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;

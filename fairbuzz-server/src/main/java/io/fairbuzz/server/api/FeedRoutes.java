@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.fairbuzz.core.archive.ChangeJournal;
 import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.QuestionOutcome;
@@ -11,15 +12,27 @@ import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedEvent;
+import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.model.ShowLink;
 import io.fairbuzz.protocol.host.FeedEntry;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.FeedEventPage;
 import io.fairbuzz.protocol.host.FeedPage;
 import io.fairbuzz.protocol.host.FeedPartitions;
 import io.fairbuzz.protocol.host.HostLimits;
-import io.fairbuzz.server.auth.Access;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.api.calls.ReadOnlyView;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.ErrorCode;
+import io.fairbuzz.server.api.http.RequestDispatcher;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.QuestionDocuments;
+import io.fairbuzz.server.auth.ApiKey;
+import io.fairbuzz.server.auth.Scope;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -28,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The feed, as rulings alone or as all events. A partition is a shard. */
 final class FeedRoutes {
@@ -50,16 +64,15 @@ final class FeedRoutes {
     List<Route> getRoutes() {
         return List.of(
                 new Route(
-                        HttpMethod.GET,
-                        "/v1/feeds",
-                        Access.READ,
-                        _ -> shards.listShardIds().thenApplyAsync(FeedRoutes::listPartitions, workers)),
-                new Route(HttpMethod.GET, "/v1/feeds/{id}", Access.READ, request -> readPartition(request, true)),
-                new Route(
-                        HttpMethod.GET,
-                        "/v1/feeds/{id}/events",
-                        Access.READ,
-                        request -> readPartition(request, false)));
+                                HttpMethod.GET,
+                                "/v1/feeds",
+                                Scope.READ,
+                                _ -> shards.listShardIds().thenApplyAsync(FeedRoutes::listPartitions, workers))
+                        .allowNamespaces(),
+                new Route(HttpMethod.GET, "/v1/feeds/{id}", Scope.READ, request -> readPartition(request, true))
+                        .allowNamespaces(),
+                new Route(HttpMethod.GET, "/v1/feeds/{id}/events", Scope.READ, request -> readPartition(request, false))
+                        .allowNamespaces());
     }
 
     private static FullHttpResponse listPartitions(List<Integer> shardIds) {
@@ -74,7 +87,8 @@ final class FeedRoutes {
                 cursor.position(),
                 request.getPageLimit(HostLimits.DEFAULT_FEED_PAGE_SIZE),
                 request.getWaitMs(),
-                rulingsOnly);
+                rulingsOnly,
+                parseArchivedOnly(request));
         int shard = request.parseShardId("id");
         ReadOnlyView view = shards.createView(request);
         boolean isLost = isLostPartition(shard);
@@ -85,17 +99,30 @@ final class FeedRoutes {
                         .thenCompose(position -> position == cursor.position()
                                 ? partition.readPage(read)
                                 : completedFuture(new HostReply.CursorNotInBackup(position)));
-        return reply.thenCompose(page -> view.filterFeed(shard, read.after(), page, read.waitMillis()))
-                .thenApplyAsync(
-                        page -> {
-                            if (page instanceof HostReply.CursorNotInBackup(long resumePosition)) {
-                                throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, isLost))
-                                        .withResumeCursor(cursor.withPosition(resumePosition)
-                                                .formatCursor());
-                            }
-                            return createPageResponse(cursor, (HostReply.FeedPage) page, rulingsOnly);
-                        },
-                        workers);
+        return reply.thenCompose(page -> {
+            if (page instanceof HostReply.CursorNotInBackup(long resumePosition)) {
+                throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, isLost))
+                        .withResumeCursor(cursor.withPosition(resumePosition).formatCursor());
+            }
+            long archived = ((HostReply.FeedPage) page).archivedPosition();
+            return view.filterFeed(shard, read.after(), page, read.waitMillis())
+                    .thenApplyAsync(
+                            shown -> createPageResponse(
+                                    request.getKey(),
+                                    cursor,
+                                    (HostReply.FeedPage) shown,
+                                    archived == ChangeJournal.NOT_ARCHIVED ? null : archived,
+                                    rulingsOnly),
+                            workers);
+        });
+    }
+
+    private static boolean parseArchivedOnly(ApiRequest request) {
+        String text = requireNonNullElse(request.findQueryParameter("archived"), "false");
+        if (!text.equals("true") && !text.equals("false")) {
+            throw ApiException.createFieldError("archived", "true or false", text);
+        }
+        return text.equals("true");
     }
 
     /** A lost partition with a higher ID than the cluster's is known only after the map is confirmed. */
@@ -151,8 +178,14 @@ final class FeedRoutes {
                         TimeUnit.MILLISECONDS);
     }
 
-    private FullHttpResponse createPageResponse(FeedCursor previous, HostReply.FeedPage page, boolean rulingsOnly) {
-        Stream<ListedEvent> events = page.events().stream();
+    private FullHttpResponse createPageResponse(
+            ApiKey key,
+            FeedCursor previous,
+            HostReply.FeedPage page,
+            @Nullable Long archivedPosition,
+            boolean rulingsOnly) {
+        Stream<ListedEvent> events = page.events().stream()
+                .filter(event -> key.coversRoom(event.item().roomId()));
         FeedCursor next = previous;
         for (ListedEvent event : page.events()) {
             next = next.advanceTo(event.position());
@@ -161,9 +194,25 @@ final class FeedRoutes {
         return Responses.createJson(
                 HttpResponseStatus.OK,
                 rulingsOnly
-                        ? new FeedPage(events.map(FeedRoutes::describeRuling).toList(), cursor)
+                        ? new FeedPage(
+                                events.filter(event ->
+                                                RoomIds.isVisible(event.item().roomId()))
+                                        .map(FeedRoutes::describeRuling)
+                                        .toList(),
+                                cursor,
+                                archivedPosition)
                         : new FeedEventPage(
-                                events.map(FeedRoutes::describeEvent).toList(), cursor));
+                                events.map(event -> markShowEvent(describeEvent(event), event.ruling())
+                                                .withAttribution(
+                                                        event.item()
+                                                                .attribution()
+                                                                .actor(),
+                                                        Responses.formatTime(event.item()
+                                                                .attribution()
+                                                                .epochMillis())))
+                                        .toList(),
+                                cursor,
+                                archivedPosition));
     }
 
     private static FeedEntry describeRuling(ListedEvent event) {
@@ -179,6 +228,27 @@ final class FeedRoutes {
                 requireNonNull(event.outcome()).getWinnerFlags(),
                 ruling.winnerVerified(),
                 Responses.getPublicName(ruling.closeReason()));
+    }
+
+    /**
+     * A show's own events get their own types, so that a consumer which knows only rooms ignores them. A late winner is the
+     * show's, although a room reports it.
+     */
+    private static FeedEvent markShowEvent(FeedEvent event, @Nullable RulingHeader header) {
+        if (RoomIds.isShow(event.roomId())) {
+            String type = event.type().equals("erased")
+                    ? event.type()
+                    : "show_" + event.type().replace("room_", "");
+            return event.withShow(type, event.roomId());
+        }
+        ShowLink link = header == null ? null : header.show();
+        if (link == null) {
+            return event;
+        }
+        return event.lateAnswer() == null
+                ? event.withShow(event.type(), link.showId())
+                : FeedEvent.createLateWinner(event.position(), link.showId(), link.question(), null, event.lateAnswer())
+                        .withShow("show_late_winner", link.showId());
     }
 
     private static FeedEvent describeEvent(ListedEvent event) {
@@ -207,22 +277,23 @@ final class FeedRoutes {
         }
         QuestionOutcome outcome = requireNonNull(event.outcome());
         return new FeedEvent(
-                event.position(),
-                type,
-                item.roomId(),
-                item.question(),
-                digest,
-                Responses.getPublicName(header.evidence().reason()),
-                outcome.voided(),
-                outcome.getWinnerId(),
-                outcome.getWinnerFlags(),
-                outcome.winnerVerified(),
-                event.previousWinnerId(),
-                event.judgement() == null
-                        ? null
-                        : QuestionDocuments.describeJudgement(
-                                item.roomId(), item.question(), digest, event.judgement()),
-                null,
-                followsRestore);
+                        event.position(),
+                        type,
+                        item.roomId(),
+                        item.question(),
+                        digest,
+                        Responses.getPublicName(header.evidence().reason()),
+                        outcome.voided(),
+                        outcome.getWinnerId(),
+                        outcome.getWinnerFlags(),
+                        outcome.winnerVerified(),
+                        event.previousWinnerId(),
+                        event.judgement() == null
+                                ? null
+                                : QuestionDocuments.describeJudgement(
+                                        item.roomId(), item.question(), digest, event.judgement()),
+                        null,
+                        followsRestore)
+                .withMargin(QuestionDocuments.findGainMillis(outcome), QuestionDocuments.findMarginMillis(outcome));
     }
 }

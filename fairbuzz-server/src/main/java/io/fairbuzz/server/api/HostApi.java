@@ -1,8 +1,27 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.server.api.calls.SchedulingShardClient;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.AuditLog;
+import io.fairbuzz.server.api.http.BulkScheduler;
+import io.fairbuzz.server.api.http.HttpConnection;
+import io.fairbuzz.server.api.http.NodeHealth;
+import io.fairbuzz.server.api.http.ReadThrottle;
+import io.fairbuzz.server.api.http.RequestBody;
+import io.fairbuzz.server.api.http.RequestDispatcher;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.http.Router;
+import io.fairbuzz.server.api.rooms.EndpointSelector;
+import io.fairbuzz.server.api.rooms.RestoredShards;
+import io.fairbuzz.server.api.rooms.RoomClaims;
+import io.fairbuzz.server.api.rooms.RoomPlacer;
+import io.fairbuzz.server.api.rooms.TokenIssuer;
+import io.fairbuzz.server.api.show.ShowCreator;
+import io.fairbuzz.server.api.show.ShowResults;
+import io.fairbuzz.server.api.show.ShowService;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.cluster.ClusterAdmin;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.memory.RatePacer;
@@ -20,6 +39,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a node serves over HTTP, apart from the players' WebSocket. */
@@ -30,6 +50,7 @@ public final class HostApi implements AutoCloseable {
 
     private final ExecutorService workers;
     private final RatePacer uploadPacer = new RatePacer(UPLOAD_BYTES_PER_SECOND);
+    private final AuditLog auditLog = new AuditLog();
     private final List<Route> routes = new ArrayList<>();
     private final HttpConnection.Services connectionServices;
 
@@ -92,10 +113,24 @@ public final class HostApi implements AutoCloseable {
                 new RoomRoutes(shards, restoredShards, cluster, placer, defaultRetentionSeconds, workers).getRoutes());
         routes.addAll(new PlayerRoutes(shards, cluster, placer, security, workers).getRoutes());
         routes.addAll(new JudgementRoutes(shards, workers).getRoutes());
+        routes.addAll(new StandingsRoutes(shards, workers).getRoutes());
         routes.addAll(new WaitRoutes(shards, workers).getRoutes());
         routes.addAll(new CertificateRoutes(shards, security, workers).getRoutes());
         routes.addAll(new BulkOpeningRoutes(shards, workers).getRoutes());
-        routes.addAll(new MediaRoutes(shards, workers).getRoutes());
+        routes.addAll(new ReleaseRoutes(shards, workers).getRoutes());
+        Announcements announcements = new Announcements(shards, workers);
+        routes.addAll(new MediaRoutes(shards, announcements, workers).getRoutes());
+        routes.addAll(new MessageRoutes(shards, announcements).getRoutes());
+        TokenIssuer tokens = new TokenIssuer(placer, new EndpointSelector(cluster), security);
+        routes.addAll(new JoinRoutes(shards, tokens, workers).getRoutes());
+        ShowCreator showCreator =
+                new ShowCreator(shards, new RoomClaims(shards, restoredShards, cluster), placer, workers);
+        ShowService shows = new ShowService(shards, placer, tokens, workers);
+        routes.addAll(
+                new ShowRoutes(shards, cluster, showCreator, shows, announcements, defaultRetentionSeconds, workers)
+                        .getRoutes());
+        routes.addAll(
+                new ShowQuestionRoutes(shards, shows, new ShowResults(shards, workers), security, workers).getRoutes());
         routes.addAll(new FeedRoutes(shards, cluster, workers).getRoutes());
         routes.addAll(new OperatorRoutes(
                         transport.getLocalNodeId(),
@@ -108,6 +143,9 @@ public final class HostApi implements AutoCloseable {
                         workers)
                 .getRoutes());
         routes.addAll(new BackupRoutes(shards, restoredShards, cluster, backupId).getRoutes());
+        routes.addAll(new ArchiveRoutes(shards, cluster).getRoutes());
+        routes.addAll(new KeyRoutes(security, cluster, admin, workers).getRoutes());
+        security.setRevocationSource(cluster::getRevokedKeys);
         routes.addAll(new PageRoutes(workers).getRoutes());
         Gauge.builder("fairbuzz.ready", () -> health.isReady().getAsBoolean() ? 1 : 0)
                 .description("1 if the node is ready, else 0")
@@ -116,6 +154,7 @@ public final class HostApi implements AutoCloseable {
         connectionServices = new HttpConnection.Services(
                 new Router(routes, security),
                 new RequestDispatcher(workers, bulkScheduler, registry),
+                auditLog,
                 new RequestBody.Budget(limits.requestBodyBytes(), new AtomicLong()),
                 new ConnectionBudget("anonymous_responses", limits.anonymousResponseBytes(), registry),
                 new ConnectionBudget("host_responses", limits.hostResponseBytes(), registry));
@@ -130,6 +169,11 @@ public final class HostApi implements AutoCloseable {
                 new HttpConnection(connectionServices));
     }
 
+    /** Sends the lines of the audit trail to {@code output} instead of the node's log. */
+    public void setAuditOutput(Consumer<String> output) {
+        auditLog.setOutput(output);
+    }
+
     List<Route> getRoutes() {
         return List.copyOf(routes);
     }
@@ -137,5 +181,6 @@ public final class HostApi implements AutoCloseable {
     @Override
     public void close() {
         workers.shutdown();
+        auditLog.close();
     }
 }

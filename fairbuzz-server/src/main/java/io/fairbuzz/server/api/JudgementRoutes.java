@@ -1,13 +1,22 @@
 package io.fairbuzz.server.api;
 
-import static io.fairbuzz.server.api.RouteParameters.QUESTION_PATH;
-import static io.fairbuzz.server.api.RouteParameters.getRoomId;
-import static io.fairbuzz.server.api.RouteParameters.parsePlayerId;
-import static io.fairbuzz.server.api.RouteParameters.parseQuestion;
+import static io.fairbuzz.server.api.json.RouteParameters.QUESTION_PATH;
+import static io.fairbuzz.server.api.json.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.json.RouteParameters.parsePlayerId;
+import static io.fairbuzz.server.api.json.RouteParameters.parseQuestion;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.core.model.Regrade;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Cancellation;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.QuestionDocuments;
+import io.fairbuzz.server.api.json.RequestDecoder;
+import io.fairbuzz.server.api.json.ScoringDecoder;
+import io.fairbuzz.server.auth.Scope;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -16,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Voids, disqualifications and the outcome that follows from them. */
+/** Voids, disqualifications, regrades and the outcome that follows from them. */
 final class JudgementRoutes {
     private static final int VOID_RULING_WAIT_MILLIS = 5_000;
 
@@ -31,18 +40,34 @@ final class JudgementRoutes {
     List<Route> getRoutes() {
         return List.of(
                 new Route(
-                        HttpMethod.PUT, QUESTION_PATH + "/void", Access.WRITE, request -> addJudgement(request, null)),
+                        HttpMethod.PUT,
+                        QUESTION_PATH + "/void",
+                        Scope.JUDGE,
+                        request -> addJudgement(request, null, RequestDecoder.decodeReason(request.body()), null)),
+                new Route(HttpMethod.PUT, QUESTION_PATH + "/regrades/{regrade}", Scope.JUDGE, this::regradeQuestion),
                 new Route(
                         HttpMethod.PUT,
                         QUESTION_PATH + "/disqualifications/{player_id}",
-                        Access.WRITE,
-                        request -> addJudgement(request, parsePlayerId(request))),
-                new Route(HttpMethod.GET, QUESTION_PATH + "/outcome", Access.READ, this::getOutcome));
+                        Scope.JUDGE,
+                        request -> addJudgement(
+                                request, parsePlayerId(request), RequestDecoder.decodeReason(request.body()), null)),
+                new Route(HttpMethod.GET, QUESTION_PATH + "/outcome", Scope.READ, this::getOutcome));
     }
 
-    private CompletableFuture<FullHttpResponse> addJudgement(ApiRequest request, @Nullable String playerId) {
-        HostRequest.Judge judge = new HostRequest.Judge(
-                getRoomId(request), parseQuestion(request), playerId, RequestDecoder.decodeReason(request.body()));
+    private CompletableFuture<FullHttpResponse> regradeQuestion(ApiRequest request) {
+        ScoringDecoder.NewRegrade regrade = ScoringDecoder.decodeRegrade(request);
+        Cancellation cancellation = Cancellation.getCurrent();
+        return shards.readQuestion(request, getRoomId(request), parseQuestion(request))
+                .thenComposeAsync(
+                        question -> cancellation.callAsCurrent(() ->
+                                addJudgement(request, null, regrade.reason(), regrade.createRegrade(question.body()))),
+                        workers);
+    }
+
+    private CompletableFuture<FullHttpResponse> addJudgement(
+            ApiRequest request, @Nullable String playerId, String reason, @Nullable Regrade regrade) {
+        HostRequest.Judge judge = new HostRequest.Judge(getRoomId(request), parseQuestion(request), playerId, reason)
+                .withRegrade(regrade);
         CompletableFuture<HostReply.Judged> submitted =
                 shards.callFenced(request, judge).thenApply(HostReply.Judged.class::cast);
         return submitted

@@ -5,9 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.player.PlayerProtocol;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.FencedWrites;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.ErrorCode;
+import io.fairbuzz.server.api.http.HealthCheck;
+import io.fairbuzz.server.api.http.NodeHealth;
+import io.fairbuzz.server.api.http.RequestDispatcher;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.rooms.RestoredShards;
+import io.fairbuzz.server.auth.Scope;
 import io.fairbuzz.server.cluster.ClusterAdmin;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.shard.ShardClient;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.buffer.Unpooled;
@@ -59,30 +69,30 @@ final class OperatorRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, "/healthz", Access.PUBLIC, new HealthCheck(nodeId, () -> true, () -> false)),
+                new Route(HttpMethod.GET, "/healthz", Scope.PUBLIC, new HealthCheck(nodeId, () -> true, () -> false)),
                 new Route(
                         HttpMethod.GET,
                         "/readyz",
-                        Access.PUBLIC,
+                        Scope.PUBLIC,
                         new HealthCheck(nodeId, health.isReady(), health.isIsolated())),
                 new Route(
                         HttpMethod.GET,
                         PlayerProtocol.PATH,
-                        Access.PUBLIC,
+                        Scope.PUBLIC,
                         new HealthCheck(nodeId, health.isAcceptingJoins(), health.isIsolated())),
                 new Route(
                         HttpMethod.GET,
                         "/metrics",
-                        Access.READ,
+                        Scope.METRICS,
                         _ -> shardClient.catchUpLocalReplicas().thenApplyAsync(_ -> scrapeMetrics(), workers)),
-                new Route(HttpMethod.GET, "/v1/cluster", Access.READ, _ -> getClusterStatus()),
+                new Route(HttpMethod.GET, "/v1/cluster", Scope.METRICS, _ -> getClusterStatus()),
                 new Route(
                         HttpMethod.GET,
                         "/v1/cluster/fencing-token",
-                        Access.READ,
+                        Scope.METRICS,
                         _ -> drainWrites.serveToken().exceptionally(OperatorRoutes::createAdminError)),
-                new Route(HttpMethod.PUT, DRAIN_PATH, Access.WRITE, request -> setDraining(request, true)),
-                new Route(HttpMethod.DELETE, DRAIN_PATH, Access.WRITE, request -> setDraining(request, false)));
+                new Route(HttpMethod.PUT, DRAIN_PATH, Scope.OPERATE, request -> setDraining(request, true)),
+                new Route(HttpMethod.DELETE, DRAIN_PATH, Scope.OPERATE, request -> setDraining(request, false)));
     }
 
     private FullHttpResponse scrapeMetrics() {

@@ -1,6 +1,14 @@
 package io.fairbuzz.server.api;
 
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.ContentNegotiation;
+import io.fairbuzz.server.api.http.ErrorCode;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.http.Router;
+import io.fairbuzz.server.api.json.JsonFields;
+import io.fairbuzz.server.auth.Scope;
 import io.fairbuzz.server.pages.QrCodes;
 import io.fairbuzz.server.pages.StaticFile;
 import io.netty.buffer.Unpooled;
@@ -18,9 +26,6 @@ import java.util.regex.Pattern;
 
 /** The browser pages and the SDK, served from the jar, and the QR codes that the host page shows. */
 final class PageRoutes {
-    /** Its route also serves a browser's navigation to an unknown path, such as a damaged join link. */
-    static final String NOT_FOUND_PATH = "/not-found";
-
     private static final Pattern MODULE_NAME = Pattern.compile("[a-z0-9-]+\\.js");
 
     private final Executor workers;
@@ -35,14 +40,15 @@ final class PageRoutes {
                 createFileRoute("/host", HttpResponseStatus.OK, _ -> "pages/host.html"),
                 createFileRoute("/play", HttpResponseStatus.OK, _ -> "pages/play.html"),
                 createFileRoute("/cluster", HttpResponseStatus.OK, _ -> "pages/cluster.html"),
-                createFileRoute(NOT_FOUND_PATH, HttpResponseStatus.NOT_FOUND, _ -> "pages/not-found.html"),
+                createFileRoute(Router.NOT_FOUND_PATH, HttpResponseStatus.NOT_FOUND, _ -> "pages/not-found.html"),
                 createFileRoute("/sdk/{file}", HttpResponseStatus.OK, PageRoutes::getSdkFilePath),
                 createFileRoute("/openapi.yaml", HttpResponseStatus.OK, _ -> "docs/openapi.yaml"),
                 new Route(
-                        HttpMethod.POST,
-                        "/v1/qr-codes",
-                        Access.READ,
-                        request -> CompletableFuture.supplyAsync(() -> createQrCode(request), workers)));
+                                HttpMethod.POST,
+                                "/v1/qr-codes",
+                                Scope.READ,
+                                request -> CompletableFuture.supplyAsync(() -> createQrCode(request), workers))
+                        .allowNamespaces());
     }
 
     private Route createFileRoute(
@@ -50,7 +56,7 @@ final class PageRoutes {
         return new Route(
                 HttpMethod.GET,
                 pathTemplate,
-                Access.PUBLIC,
+                Scope.PUBLIC,
                 request -> CompletableFuture.supplyAsync(
                         () -> createFileResponse(fileSelector.apply(request), status, request.negotiation()), workers));
     }

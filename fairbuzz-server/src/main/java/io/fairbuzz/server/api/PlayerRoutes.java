@@ -1,27 +1,31 @@
 package io.fairbuzz.server.api;
 
-import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
-import static io.fairbuzz.server.api.RouteParameters.getRoomId;
-import static io.fairbuzz.server.api.RouteParameters.getTextCursor;
-import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
-import static io.fairbuzz.server.api.RouteParameters.parsePlayerId;
+import static io.fairbuzz.server.api.json.RouteParameters.ROOM_PATH;
+import static io.fairbuzz.server.api.json.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.json.RouteParameters.getTextCursor;
+import static io.fairbuzz.server.api.json.RouteParameters.parseListLimit;
+import static io.fairbuzz.server.api.json.RouteParameters.parsePlayerId;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.protocol.host.PlayerGrant;
 import io.fairbuzz.protocol.host.PlayerPage;
 import io.fairbuzz.protocol.host.PlayerState;
 import io.fairbuzz.protocol.host.TokenRequest;
 import io.fairbuzz.protocol.host.TokenResponse;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.RequestDecoder;
+import io.fairbuzz.server.api.rooms.EndpointSelector;
+import io.fairbuzz.server.api.rooms.RoomPlacer;
+import io.fairbuzz.server.api.rooms.TokenIssuer;
 import io.fairbuzz.server.auth.ClientSecurity;
-import io.fairbuzz.server.auth.PlayerIdentity;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.auth.Scope;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,68 +36,43 @@ final class PlayerRoutes {
     private static final String BAN_PATH = ROOM_PATH + "/bans/{player_id}";
 
     private final ShardCalls shards;
-    private final RoomPlacer placer;
-    private final EndpointSelector endpoints;
-    private final ClientSecurity security;
+    private final TokenIssuer tokens;
     private final Executor workers;
 
     PlayerRoutes(ShardCalls shards, ClusterView cluster, RoomPlacer placer, ClientSecurity security, Executor workers) {
         this.shards = shards;
-        this.placer = placer;
-        this.endpoints = new EndpointSelector(cluster);
-        this.security = security;
+        this.tokens = new TokenIssuer(placer, new EndpointSelector(cluster), security);
         this.workers = workers;
     }
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.POST, ROOM_PATH + "/tokens", Access.WRITE, this::createTokens),
+                new Route(HttpMethod.POST, ROOM_PATH + "/tokens", Scope.HOST, this::createTokens),
                 new Route(
                         HttpMethod.GET,
                         ROOM_PATH + "/fencing-token",
-                        Access.READ,
+                        Scope.READ,
                         request -> shards.serveFencingToken(getRoomId(request))),
-                new Route(HttpMethod.GET, ROOM_PATH + "/players", Access.READ, this::listPlayers),
-                new Route(HttpMethod.DELETE, ROOM_PATH + "/players/{player_id}", Access.WRITE, this::removePlayer),
-                new Route(HttpMethod.POST, ROOM_PATH + "/players/{player_id}/erase", Access.WRITE, this::erasePlayer),
+                new Route(HttpMethod.GET, ROOM_PATH + "/players", Scope.READ, this::listPlayers),
+                new Route(HttpMethod.DELETE, ROOM_PATH + "/players/{player_id}", Scope.HOST, this::removePlayer),
+                new Route(HttpMethod.POST, ROOM_PATH + "/players/{player_id}/erase", Scope.HOST, this::erasePlayer),
                 new Route(
                         HttpMethod.PUT,
                         BAN_PATH,
-                        Access.WRITE,
+                        Scope.HOST,
                         request -> setBan(request, RequestDecoder.decodeReason(request.body()))),
-                new Route(HttpMethod.DELETE, BAN_PATH, Access.WRITE, request -> setBan(request, null)));
+                new Route(HttpMethod.DELETE, BAN_PATH, Scope.HOST, request -> setBan(request, null)));
     }
 
     private CompletableFuture<FullHttpResponse> createTokens(ApiRequest request) {
         String roomId = request.getPathParameter("room_id");
         TokenRequest tokenRequest = RequestDecoder.decodeTokenRequest(request.body());
-        return shards.callFenced(
-                        request,
-                        new HostRequest.ReserveTokens(
-                                roomId,
-                                tokenRequest.playerIds().size(),
-                                isForSpectators(tokenRequest) ? List.of() : tokenRequest.playerIds()))
+        return shards.callFenced(request, TokenIssuer.createReservation(roomId, tokenRequest))
                 .thenApplyAsync(
-                        reply -> issueTokens(roomId, tokenRequest, ((HostReply.TokensReserved) reply).firstOrdinal()),
+                        reply -> Responses.createJson(
+                                HttpResponseStatus.OK,
+                                new TokenResponse(tokens.issueTokens(_ -> roomId, tokenRequest, reply))),
                         workers);
-    }
-
-    private FullHttpResponse issueTokens(String roomId, TokenRequest request, long firstOrdinal) {
-        placer.recordTokens(roomId, request.playerIds().size());
-        Duration lifetime = Duration.ofSeconds(request.lifetimeS());
-        List<PlayerGrant> grants = new ArrayList<>();
-        for (String playerId : request.playerIds()) {
-            List<String> urls = endpoints.selectTokenEndpoints(roomId, firstOrdinal + grants.size(), lifetime);
-            grants.add(new PlayerGrant(
-                    playerId,
-                    security.issuePlayerToken(new PlayerIdentity(roomId, playerId, isForSpectators(request)), lifetime),
-                    urls));
-        }
-        return Responses.createJson(HttpResponseStatus.OK, new TokenResponse(grants));
-    }
-
-    private static boolean isForSpectators(TokenRequest request) {
-        return TokenRequest.SPECTATOR.equals(request.role());
     }
 
     private CompletableFuture<FullHttpResponse> listPlayers(ApiRequest request) {

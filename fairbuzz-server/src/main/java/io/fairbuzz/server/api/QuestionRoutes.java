@@ -1,12 +1,12 @@
 package io.fairbuzz.server.api;
 
-import static io.fairbuzz.server.api.RouteParameters.QUESTION_PATH;
-import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
-import static io.fairbuzz.server.api.RouteParameters.getRoomId;
-import static io.fairbuzz.server.api.RouteParameters.parseIntegerCursor;
-import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
-import static io.fairbuzz.server.api.RouteParameters.parsePlayerId;
-import static io.fairbuzz.server.api.RouteParameters.parseQuestion;
+import static io.fairbuzz.server.api.json.RouteParameters.QUESTION_PATH;
+import static io.fairbuzz.server.api.json.RouteParameters.ROOM_PATH;
+import static io.fairbuzz.server.api.json.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.json.RouteParameters.parseIntegerCursor;
+import static io.fairbuzz.server.api.json.RouteParameters.parseListLimit;
+import static io.fairbuzz.server.api.json.RouteParameters.parsePlayerId;
+import static io.fairbuzz.server.api.json.RouteParameters.parseQuestion;
 
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
@@ -18,20 +18,30 @@ import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.PlayerAnswer;
 import io.fairbuzz.protocol.host.QuestionPage;
 import io.fairbuzz.protocol.host.QuestionState;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.ReadOnlyView;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.ErrorCode;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.AnswerReports;
+import io.fairbuzz.server.api.json.QuestionDocuments;
+import io.fairbuzz.server.api.json.RequestDecoder;
+import io.fairbuzz.server.api.json.RulingEncoder;
+import io.fairbuzz.server.auth.Scope;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Questions, rulings and answers. */
 final class QuestionRoutes {
 
-    private static final int MAX_OFFSET = 1_000_000_000;
+    static final int MAX_OFFSET = 1_000_000_000;
 
     /** A page up to this size is encoded on the thread that delivers it, which saves waking a worker. */
     private static final int MAX_INLINE_ENTRY_COUNT = 128;
@@ -46,12 +56,12 @@ final class QuestionRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.PUT, QUESTION_PATH, Access.WRITE, this::openQuestion),
-                new Route(HttpMethod.GET, QUESTION_PATH, Access.READ, this::getQuestion),
-                new Route(HttpMethod.GET, ROOM_PATH + "/questions", Access.READ, this::listQuestions),
-                new Route(HttpMethod.GET, QUESTION_PATH + "/answers", Access.READ, this::listAnswers),
-                new Route(HttpMethod.GET, QUESTION_PATH + "/ruling", Access.READ, this::getRuling),
-                new Route(HttpMethod.GET, QUESTION_PATH + "/answers/{player_id}", Access.READ, this::getAnswer));
+                new Route(HttpMethod.PUT, QUESTION_PATH, Scope.HOST, this::openQuestion),
+                new Route(HttpMethod.GET, QUESTION_PATH, Scope.READ, this::getQuestion),
+                new Route(HttpMethod.GET, ROOM_PATH + "/questions", Scope.READ, this::listQuestions),
+                new Route(HttpMethod.GET, QUESTION_PATH + "/answers", Scope.READ, this::listAnswers),
+                new Route(HttpMethod.GET, QUESTION_PATH + "/ruling", Scope.READ, this::getRuling),
+                new Route(HttpMethod.GET, QUESTION_PATH + "/answers/{player_id}", Scope.READ, this::getAnswer));
     }
 
     private CompletableFuture<FullHttpResponse> openQuestion(ApiRequest request) {
@@ -60,7 +70,7 @@ final class QuestionRoutes {
         int question = parseQuestion(request, ErrorCode.QUESTION_OUT_OF_ORDER);
         return shards.callFenced(request, roomId, new HostRequest.OpenQuestion(roomId, question, settings))
                 .thenApply(reply -> Responses.createJson(
-                        ((HostReply.Created) reply).retry() ? HttpResponseStatus.OK : HttpResponseStatus.CREATED,
+                        Responses.getCreationStatus(((HostReply.Created) reply).retry()),
                         new OpenedQuestion(roomId, question)));
     }
 
@@ -89,7 +99,7 @@ final class QuestionRoutes {
 
     private static FullHttpResponse createRulingResponse(HostReply reply) {
         if (reply instanceof HostReply.Pending) {
-            return Responses.createJson(HttpResponseStatus.ACCEPTED, Map.of("status", "collecting"));
+            return Responses.createCollecting();
         }
         HostReply.RulingPage page = (HostReply.RulingPage) reply;
         return Responses.createResponse(

@@ -1,9 +1,9 @@
 package io.fairbuzz.server.api;
 
-import static io.fairbuzz.server.api.RouteParameters.ROOM_PATH;
-import static io.fairbuzz.server.api.RouteParameters.getRoomId;
-import static io.fairbuzz.server.api.RouteParameters.getTextCursor;
-import static io.fairbuzz.server.api.RouteParameters.parseListLimit;
+import static io.fairbuzz.server.api.json.RouteParameters.ROOM_PATH;
+import static io.fairbuzz.server.api.json.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.json.RouteParameters.getTextCursor;
+import static io.fairbuzz.server.api.json.RouteParameters.parseListLimit;
 
 import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
@@ -17,14 +17,26 @@ import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.RoomSummary;
-import io.fairbuzz.server.auth.Access;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.RequestDecoder;
+import io.fairbuzz.server.api.json.RouteParameters;
+import io.fairbuzz.server.api.rooms.EndpointSelector;
+import io.fairbuzz.server.api.rooms.RestoredShards;
+import io.fairbuzz.server.api.rooms.RoomClaims;
+import io.fairbuzz.server.api.rooms.RoomCreator;
+import io.fairbuzz.server.api.rooms.RoomPlacer;
+import io.fairbuzz.server.auth.ApiKey;
+import io.fairbuzz.server.auth.Scope;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -32,7 +44,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** Creates, lists, closes and deletes rooms. */
 final class RoomRoutes {
@@ -65,37 +76,31 @@ final class RoomRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.POST, "/v1/rooms", Access.WRITE, this::createRoom),
-                new Route(HttpMethod.GET, "/v1/rooms", Access.READ, this::listRooms),
-                new Route(HttpMethod.GET, ROOM_PATH, Access.READ, this::getRoom),
-                new Route(HttpMethod.POST, ROOM_PATH + "/close", Access.WRITE, this::closeRoom),
-                new Route(HttpMethod.DELETE, ROOM_PATH, Access.WRITE, this::deleteRoom));
+                new Route(HttpMethod.POST, "/v1/rooms", Scope.HOST, this::createRoom).allowNamespaces(),
+                new Route(HttpMethod.GET, "/v1/rooms", Scope.READ, this::listRooms).allowNamespaces(),
+                new Route(HttpMethod.GET, ROOM_PATH, Scope.READ, this::getRoom),
+                new Route(HttpMethod.POST, ROOM_PATH + "/close", Scope.HOST, this::closeRoom),
+                new Route(HttpMethod.DELETE, ROOM_PATH, Scope.HOST, this::deleteRoom));
     }
 
     private CompletableFuture<FullHttpResponse> createRoom(ApiRequest request) {
         RequestDecoder.NewRoom room = RequestDecoder.decodeRoom(request.body(), defaultRetentionSeconds);
         String key = room.idempotencyKey();
+        String namespace = request.getKey().namespace();
         RoomMetadata metadata = room.metadata().withCreationTime(System.currentTimeMillis());
-        RoomCreator creator = new RoomCreator(shards, placer, room.settings(), metadata);
-        return placer.createRoomId(room.expectedPlayerCount())
+        RoomCreator creator = new RoomCreator(
+                shards,
+                () -> placer.createRoomId(0, namespace, room.primaryZone()),
+                roomId -> new HostRequest.CreateRoom(roomId, room.settings(), metadata));
+        return placer.createRoomId(room.expectedPlayerCount(), namespace, room.primaryZone())
                 .thenCompose(newId -> key == null
                         ? creator.createRoom(newId, true)
-                        : claimRoomId(key, new RoomClaim(newId, room.bodyHash()))
+                        : claims.claimRoomId(
+                                        request.qualifyIdempotencyKey(key),
+                                        new RoomClaim(newId, room.bodyHash()),
+                                        placer)
                                 .thenCompose(roomId -> creator.createRoom(roomId, roomId.equals(newId))))
                 .thenApply(creation -> describeCreation(creation.roomId(), key != null && creation.retry()));
-    }
-
-    /** Returns the room that {@code key} names. */
-    private CompletableFuture<String> claimRoomId(String key, RoomClaim claim) {
-        return claims.claimKey(key, claim).thenApply(firstClaim -> {
-            if (!firstClaim.roomId().equals(claim.roomId())) {
-                placer.releaseRoom(claim.roomId());
-            }
-            if (!firstClaim.bodyHash().equals(claim.bodyHash())) {
-                throw new ApiException(ErrorCode.BODY_DIFFERS, "idempotency_key was first used with a different body");
-            }
-            return firstClaim.roomId();
-        });
     }
 
     private static FullHttpResponse describeCreation(String roomId, boolean retry) {
@@ -111,9 +116,11 @@ final class RoomRoutes {
         if (!after.isEmpty() && firstShard < 0) {
             throw ApiException.createFieldError("after", "the value of next in the previous page", after);
         }
+        request.requireRooms(after.isEmpty() ? List.of() : List.of(after));
         int limit = parseListLimit(request);
         return shards.listShardIds()
                 .thenCompose(shardIds -> collectRooms(
+                        request.getKey(),
                         shardIds.stream().filter(shard -> shard >= firstShard).iterator(),
                         after,
                         limit,
@@ -123,7 +130,7 @@ final class RoomRoutes {
 
     /** Reads one shard after another until {@code rooms} has {@code limit} elements. */
     private CompletableFuture<RoomPage> collectRooms(
-            Iterator<Integer> shardIds, String after, int limit, List<RoomSummary> rooms) {
+            ApiKey key, Iterator<Integer> shardIds, String after, int limit, List<RoomSummary> rooms) {
         if (!shardIds.hasNext()) {
             return CompletableFuture.completedFuture(new RoomPage(rooms, null));
         }
@@ -131,11 +138,14 @@ final class RoomRoutes {
         return shards.callShard(
                         shard,
                         new HostRequest.ListRooms(
-                                shard == RoomIds.parseShard(after) ? after : "", limit - rooms.size()))
+                                RouteParameters.selectListStart(key, 'r', shard, after), limit - rooms.size()))
                 .thenComposeAsync(
                         reply -> {
                             HostReply.RoomList list = (HostReply.RoomList) reply;
                             for (ListedRoom room : list.rooms()) {
+                                if (!key.coversRoom(room.roomId())) {
+                                    break;
+                                }
                                 rooms.add(new RoomSummary(
                                         room.roomId(),
                                         room.name(),
@@ -143,20 +153,14 @@ final class RoomRoutes {
                                         room.playerCount(),
                                         room.lastQuestion(),
                                         room.questionOpen(),
-                                        formatCreationTime(room)));
+                                        Responses.formatTime(room.createdAtEpochMillis())));
                             }
                             return rooms.size() == limit && (list.hasMore() || shardIds.hasNext())
                                     ? CompletableFuture.completedFuture(
                                             new RoomPage(rooms, rooms.getLast().roomId()))
-                                    : collectRooms(shardIds, after, limit, rooms);
+                                    : collectRooms(key, shardIds, after, limit, rooms);
                         },
                         workers);
-    }
-
-    private static @Nullable String formatCreationTime(ListedRoom room) {
-        return room.createdAtEpochMillis() == 0
-                ? null
-                : Instant.ofEpochMilli(room.createdAtEpochMillis()).toString();
     }
 
     private CompletableFuture<FullHttpResponse> closeRoom(ApiRequest request) {

@@ -7,7 +7,7 @@ import java.util.SequencedMap;
 
 /**
  * The questions that a bulk opening on this node has failed to open although other rooms opened, each with that opening's
- * {@link RevealBound}. It covers a retry that names only the failed rooms. Thread-safe.
+ * {@code RevealBound}. It covers a retry that names only the failed rooms. Thread-safe.
  */
 final class UnopenedQuestions {
     private static final int MAX_QUESTION_COUNT = 20_000;

@@ -1,15 +1,20 @@
 package io.fairbuzz.server.api;
 
-import static io.fairbuzz.server.api.RouteParameters.QUESTION_PATH;
-import static io.fairbuzz.server.api.RouteParameters.getRoomId;
-import static io.fairbuzz.server.api.RouteParameters.parseQuestion;
+import static io.fairbuzz.server.api.json.RouteParameters.QUESTION_PATH;
+import static io.fairbuzz.server.api.json.RouteParameters.getRoomId;
+import static io.fairbuzz.server.api.json.RouteParameters.parseQuestion;
 
 import io.fairbuzz.core.host.AwaitedPlayers;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.protocol.host.AwaitedPlayerList;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
+import io.fairbuzz.server.api.json.QuestionDocuments;
+import io.fairbuzz.server.auth.Scope;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -30,8 +35,8 @@ final class WaitRoutes {
 
     List<Route> getRoutes() {
         return List.of(
-                new Route(HttpMethod.GET, QUESTION_PATH + "/awaited", Access.READ, this::listAwaitedPlayers),
-                new Route(HttpMethod.POST, QUESTION_PATH + "/close", Access.WRITE, this::closeQuestion));
+                new Route(HttpMethod.GET, QUESTION_PATH + "/awaited", Scope.READ, this::listAwaitedPlayers),
+                new Route(HttpMethod.POST, QUESTION_PATH + "/close", Scope.HOST, this::closeQuestion));
     }
 
     private CompletableFuture<FullHttpResponse> listAwaitedPlayers(ApiRequest request) {

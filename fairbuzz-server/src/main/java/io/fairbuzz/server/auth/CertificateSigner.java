@@ -8,6 +8,7 @@ import com.nimbusds.jose.jwk.OctetKeyPair;
 import com.nimbusds.jose.util.Base64URL;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.protocol.host.HostJson;
+import io.fairbuzz.protocol.show.ShowCertificate;
 import io.fairbuzz.protocol.signing.Certificate;
 import io.fairbuzz.protocol.signing.PublicSigningKey;
 import io.fairbuzz.protocol.signing.SignedCertificate;
@@ -38,9 +39,17 @@ public final class CertificateSigner {
     }
 
     public SignedCertificate signCertificate(Certificate certificate) {
+        return signPayload(SignedCertificate.TYPE, certificate);
+    }
+
+    public SignedCertificate signCertificate(ShowCertificate certificate) {
+        return signPayload(SignedCertificate.SHOW_TYPE, certificate);
+    }
+
+    private SignedCertificate signPayload(String type, Object certificate) {
         Header header = new Header(
                 SignedCertificate.ALGORITHM,
-                SignedCertificate.TYPE,
+                type,
                 derivePublicKey(privateKeys.getFirst()).kid());
         String signingInput =
                 Base64URL.encode(HostJson.encode(header)) + "." + Base64URL.encode(HostJson.encode(certificate));

@@ -12,11 +12,9 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +43,12 @@ public final class ClientSecurity implements AutoCloseable {
     private final String stampKey;
 
     /** See {@link KeyRevocations#findDeletedKeys}. */
-    private volatile Map<String, String> revokedApiKeys = Map.of();
+    private volatile Map<String, String> deletedApiKeys = Map.of();
+
+    /** The keys that the file has not deleted, by {@link ApiKey#hashSecret}. */
+    private volatile Map<String, ApiKey> apiKeysByHash = Map.of();
+
+    private volatile Supplier<Map<String, String>> revocationSource = Map::of;
 
     /** As of the start or the last reload. */
     private volatile @Nullable String certificateProblem;
@@ -56,6 +60,7 @@ public final class ClientSecurity implements AutoCloseable {
         this.keys = keys;
         this.stampKey = keys.get().stampKey();
         this.tlsContext = tlsContext;
+        indexApiKeys();
         if (tlsContext != null) {
             checkCertificate(tlsContext.get());
         }
@@ -91,16 +96,31 @@ public final class ClientSecurity implements AutoCloseable {
         }
     }
 
-    /** Returns the privilege of {@code apiKey}: {@link Access#PUBLIC} for an unknown key. */
-    public Access getAccess(String apiKey) {
-        if (containsKey(revokedApiKeys.values(), apiKey)) {
-            return Access.PUBLIC;
-        }
-        KeyFile currentKeys = keys.get();
-        if (containsKey(currentKeys.apiKeys(), apiKey)) {
-            return Access.WRITE;
-        }
-        return containsKey(currentKeys.readOnlyApiKeys(), apiKey) ? Access.READ : Access.PUBLIC;
+    /** Returns null for an unknown or revoked key. The lookup is by hash, so its duration reveals nothing about a secret. */
+    public @Nullable ApiKey findApiKey(String secret) {
+        String hash = ApiKey.hashSecret(secret);
+        ApiKey key = apiKeysByHash.get(hash);
+        return key == null || isRevoked(key.id(), hash) ? null : key;
+    }
+
+    /** {@code source} supplies the hash of each revoked secret by its key's ID, and must not block. */
+    public void setRevocationSource(Supplier<Map<String, String>> source) {
+        revocationSource = source;
+    }
+
+    /** Returns the keys of the last valid file, including revoked ones. */
+    public List<ApiKey> listApiKeys() {
+        return keys.get().listApiKeys();
+    }
+
+    public boolean isRevoked(ApiKey key) {
+        return isRevoked(key.id(), ApiKey.hashSecret(key.secret()));
+    }
+
+    /** The secret stays revoked under another ID. The ID does too, because another node's file may give it another secret. */
+    private boolean isRevoked(String keyId, String secretHash) {
+        Map<String, String> revokedKeys = revocationSource.get();
+        return revokedKeys.containsKey(keyId) || revokedKeys.containsValue(secretHash);
     }
 
     public String issuePlayerToken(String roomId, String playerId, Duration lifetime) {
@@ -155,11 +175,21 @@ public final class ClientSecurity implements AutoCloseable {
             problems.add(
                     "The stamp_key of client.keys_file differs from the one in use. Restore it, or stop all nodes before you start any.");
         }
+        currentKeys.listApiKeys().stream()
+                .filter(this::isRevoked)
+                .forEach(
+                        key -> problems.add(
+                                "The revoked key " + key.id()
+                                        + " is still in client.keys_file, so a cluster that is restored with this file would accept it. Run `fairbuzz keys remove`."));
         Optional.ofNullable(certificateProblem).ifPresent(problems::add);
         return new SecurityReport(
                 Map.of(
                         "api_keys",
                         computeFingerprint(currentKeys.apiKeys()),
+                        "keys",
+                        computeFingerprint(currentKeys.keys().stream()
+                                .map(key -> key + key.secret())
+                                .toList()),
                         "read_only_api_keys",
                         computeFingerprint(currentKeys.readOnlyApiKeys()),
                         "token_keys",
@@ -211,16 +241,17 @@ public final class ClientSecurity implements AutoCloseable {
     void reloadFiles() {
         keys.reloadIfChanged();
         if (keys.findReloadFailure() == null) {
-            revokedApiKeys = Map.of();
+            deletedApiKeys = Map.of();
         }
         for (ByteBuffer content : keys.getRejectedContents()) {
             KeyRevocations.findDeletedKeys(keys.get(), AsciiText.decodeText(content))
-                    .filter(deletedKeys -> !deletedKeys.equals(revokedApiKeys))
+                    .filter(deletedKeys -> !deletedKeys.equals(deletedApiKeys))
                     .ifPresent(deletedKeys -> {
-                        revokedApiKeys = deletedKeys;
+                        deletedApiKeys = deletedKeys;
                         LOGGER.warn("client.keys_file is invalid; refused previous keys: {}", deletedKeys.keySet());
                     });
         }
+        indexApiKeys();
         if (tlsContext != null) {
             tlsContext.reloadIfChanged();
             checkCertificate(tlsContext.get());
@@ -237,14 +268,10 @@ public final class ClientSecurity implements AutoCloseable {
         certificateProblem = problem;
     }
 
-    private static boolean containsKey(Collection<String> validKeys, String key) {
-        byte[] keyBytes = key.getBytes(UTF_8);
-        for (String validKey : validKeys) {
-            if (MessageDigest.isEqual(keyBytes, validKey.getBytes(UTF_8))) {
-                return true;
-            }
-        }
-        return false;
+    private void indexApiKeys() {
+        apiKeysByHash = keys.get().listApiKeys().stream()
+                .filter(key -> !deletedApiKeys.containsValue(key.secret()))
+                .collect(Collectors.toUnmodifiableMap(key -> ApiKey.hashSecret(key.secret()), key -> key));
     }
 
     private static String describeReloadFailure(String failure) {
@@ -252,7 +279,7 @@ public final class ClientSecurity implements AutoCloseable {
     }
 
     private String describeRevocations() {
-        Map<String, String> revoked = revokedApiKeys;
+        Map<String, String> revoked = deletedApiKeys;
         List<String> inForce = new ArrayList<>();
         List<String> refused = new ArrayList<>();
         keys.get()

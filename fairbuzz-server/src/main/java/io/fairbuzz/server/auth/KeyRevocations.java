@@ -58,6 +58,7 @@ final class KeyRevocations {
         Set<String> writableKeys = selectKeys(keysByField, "api_keys");
         Set<String> readableKeys = new HashSet<>(writableKeys);
         readableKeys.addAll(selectKeys(keysByField, "read_only_api_keys"));
+        readableKeys.addAll(selectKeys(keysByField, "secret"));
         Map<String, String> deletedKeys = new LinkedHashMap<>();
         keys.getApiKeysByPosition().forEach((position, key) -> {
             String field = position.substring(0, position.indexOf('['));

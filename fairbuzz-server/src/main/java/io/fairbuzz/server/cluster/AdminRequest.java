@@ -1,14 +1,23 @@
 package io.fairbuzz.server.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fairbuzz.core.host.FencingToken;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
 import org.jspecify.annotations.Nullable;
 
-/** A request about {@code nodeId} between nodes. All actions but {@code PROBE} go to the control leader. */
+/** A request about {@code nodeId} between nodes. All actions but {@code PROBE} and {@code REFRESH_MAP} go to the control leader. */
 record AdminRequest(
         Action action,
         String nodeId,
         @Nullable FencingToken fencingToken,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Revocation revocation) {
+    record Revocation(String keyId, String secretHash) {}
+
+    AdminRequest(Action action, String nodeId, @Nullable FencingToken fencingToken, @Nullable String idempotencyKey) {
+        this(action, nodeId, fencingToken, idempotencyKey, null);
+    }
+
     AdminRequest(Action action, String nodeId) {
         this(action, nodeId, null, null);
     }
@@ -22,7 +31,11 @@ record AdminRequest(
         /** Answered with a {@link FencingToken}. Needs protocol version 3. */
         ISSUE_FENCING_TOKEN,
         DRAIN,
-        CANCEL_DRAIN
+        CANCEL_DRAIN,
+        /** Answered with a map version once that has the revocation, and before that without one. Needs protocol version 5. */
+        REVOKE_KEY,
+        /** Answered once the node's map has every change that was committed before. Needs protocol version 5. */
+        REFRESH_MAP
     }
 
     /** At most one component is set, and none after a successful drain request. */

@@ -2,7 +2,16 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.auth.SecurityReport;
-import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.cluster.heartbeat.PlayerMove;
+import io.fairbuzz.server.cluster.heartbeat.RoomUpdate;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.MapFile;
+import io.fairbuzz.server.cluster.map.Member;
+import io.fairbuzz.server.cluster.map.ZoneDistances;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.config.Seed;
@@ -99,6 +108,8 @@ public final class ClusterAgent implements AutoCloseable {
         heartbeatThread.start();
         controlExecutor.scheduleWithFixedDelay(
                 this::probeFollowers, 0, FollowerLinkMonitor.PROBE_INTERVAL_SECONDS, TimeUnit.SECONDS);
+        controlExecutor.scheduleWithFixedDelay(
+                this::probeNextZone, 0, ZoneDistances.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** Returns whether the node has joined and caught up since it started, and is neither draining nor stopping. */
@@ -272,6 +283,13 @@ public final class ClusterAgent implements AutoCloseable {
             }
         });
         followerLinks.probeNodes(followerIds);
+    }
+
+    private void probeNextZone() {
+        Member local = cache.findMember(node.nodeId());
+        if (local != null) {
+            cache.distances.probeNextZone(local, cache.getMembers(), client::probeNode);
+        }
     }
 
     private void movePlayers(PlayerMove move) {

@@ -1,8 +1,10 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.FatalError;
-import io.fairbuzz.server.replication.ReplicaDirectory;
-import io.fairbuzz.server.replication.ReplicaDirectory.Owner;
+import io.fairbuzz.server.cluster.map.MapChange;
+import io.fairbuzz.server.cluster.map.MapFile;
+import io.fairbuzz.server.replication.storage.ReplicaDirectory;
+import io.fairbuzz.server.replication.storage.ReplicaDirectory.Owner;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,6 +4,18 @@ import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.server.cluster.AdminRequest.Action;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.heartbeat.HeartbeatTable;
+import io.fairbuzz.server.cluster.heartbeat.PlayerMove;
+import io.fairbuzz.server.cluster.heartbeat.RoomUpdate;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.MapCodec;
+import io.fairbuzz.server.cluster.map.Member;
+import io.fairbuzz.server.cluster.planning.PlacementRequest;
+import io.fairbuzz.server.cluster.status.NodeReports;
+import io.fairbuzz.server.cluster.status.StatusBuilder;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.Seed;
 import io.fairbuzz.server.replication.ReplicationException;
@@ -20,6 +32,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -48,6 +61,8 @@ public final class ControlClient implements ClusterAdmin {
     private final MapCache cache;
     /** A node that is said to lead, or to have a newer map. It is contacted once. */
     private final AtomicReference<@Nullable String> suggestedContact = new AtomicReference<>();
+    /** A node that has a map while this node has none. The next heartbeat also goes to it. */
+    private final AtomicReference<@Nullable String> firstMapHolder = new AtomicReference<>();
     /** The node that recorded the last heartbeat, if any did. */
     private volatile @Nullable String leader;
 
@@ -91,6 +106,12 @@ public final class ControlClient implements ClusterAdmin {
                 .toList();
     }
 
+    /** Founders with empty disks elect a leader of their own, which ends the search that follows a suggestion. */
+    void fetchFirstMap(String nodeId) {
+        firstMapHolder.set(nodeId);
+        heartbeatTrigger.run();
+    }
+
     void suggestContact(String nodeId) {
         suggestedContact.set(nodeId);
     }
@@ -106,7 +127,13 @@ public final class ControlClient implements ClusterAdmin {
         CompletableFuture<@Nullable String> recorder = new CompletableFuture<>();
         List<CompletableFuture<?>> exchanges = new ArrayList<>();
         // A search opens connections to all control members. After one failure, the leader may only have been busy.
-        for (String nodeId : lastLeader != null && failureCount < 2 ? Set.of(lastLeader) : selectContacts(heartbeat)) {
+        Set<String> contacts = new LinkedHashSet<>(
+                lastLeader != null && failureCount < 2 ? Set.of(lastLeader) : selectContacts(heartbeat));
+        String mapHolder = firstMapHolder.getAndSet(null);
+        if (mapHolder != null) {
+            contacts.add(mapHolder);
+        }
+        for (String nodeId : contacts) {
             exchanges.add(transport
                     .request(nodeId, MessageType.CONTROL, payload, timeout)
                     // A reply may hold a whole map, which is too much work for a transport thread.
@@ -192,6 +219,42 @@ public final class ControlClient implements ClusterAdmin {
     }
 
     @Override
+    public CompletableFuture<List<String>> revokeKey(String keyId, String secretHash) {
+        var request = new AdminRequest(
+                Action.REVOKE_KEY,
+                transport.getLocalNodeId(),
+                null,
+                null,
+                new AdminRequest.Revocation(keyId, secretHash));
+        long deadlineNanos = System.nanoTime() + CONFIRMATION_TIMEOUT.toNanos();
+        return retryUntilDeadline(
+                        _ -> sendRequest(leader, MessageType.ADMIN, request, AdminRequest.Reply.class)
+                                .thenAccept(reply -> Objects.requireNonNull(
+                                        reply.mapVersion(), "the revocation is not committed yet")),
+                        0,
+                        deadlineNanos)
+                .thenCompose(_ -> confirmMap())
+                .thenCompose(_ -> refreshMaps(cache.getMap().members));
+    }
+
+    /** Returns the IDs of the {@code members} whose map may lack a change that was committed before this call. */
+    private CompletableFuture<List<String>> refreshMaps(List<Member> members) {
+        Set<String> unconfirmedIds =
+                new ConcurrentSkipListSet<>(members.stream().map(Member::nodeId).toList());
+        return CompletableFuture.allOf(members.stream()
+                        .map(Member::nodeId)
+                        .map(nodeId -> sendRequest(
+                                        nodeId,
+                                        MessageType.ADMIN,
+                                        new AdminRequest(Action.REFRESH_MAP, nodeId),
+                                        AdminRequest.Reply.class)
+                                .orTimeout(CONFIRMATION_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                                .thenRun(() -> unconfirmedIds.remove(nodeId)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> List.copyOf(unconfirmedIds));
+    }
+
+    @Override
     public CompletableFuture<FencingToken> getFencingToken() {
         return sendRequest(
                 leader,
@@ -242,12 +305,13 @@ public final class ControlClient implements ClusterAdmin {
     }
 
     @Override
-    public CompletableFuture<String> placeRoom(int expectedPlayerCount) {
+    public CompletableFuture<String> placeRoom(int expectedPlayerCount, List<Integer> preferredShardIds) {
         ClusterMap map = cache.getMap();
         return sendRequest(
                         leader,
                         MessageType.ROOM_PLACEMENT,
-                        new PlacementRequest(expectedPlayerCount, map.nextShardId, takeRoomUpdates()),
+                        new PlacementRequest(
+                                expectedPlayerCount, map.nextShardId, takeRoomUpdates(), preferredShardIds),
                         PlacementRequest.Reply.class)
                 .orTimeout(PLACEMENT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(PlacementRequest.Reply::roomId);

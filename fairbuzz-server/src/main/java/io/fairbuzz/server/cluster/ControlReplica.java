@@ -6,6 +6,18 @@ import io.fairbuzz.core.host.WriteFence;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.heartbeat.PlayerMove;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.MapChange;
+import io.fairbuzz.server.cluster.map.MapFile;
+import io.fairbuzz.server.cluster.map.Member;
+import io.fairbuzz.server.cluster.planning.MapPlanner;
+import io.fairbuzz.server.cluster.planning.PlacementRequest;
+import io.fairbuzz.server.cluster.status.NodeReports;
+import io.fairbuzz.server.cluster.status.StatusBuilder;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicatedStateMachine;
@@ -107,6 +119,17 @@ final class ControlReplica implements ReplicatedStateMachine {
             requireAllChanges(startedLog.getLeaderTerm());
             return appliedMap.version;
         });
+    }
+
+    /** Returns a map version that has {@code revocation}, or null after requesting one. */
+    @Nullable
+    Long revokeKey(AdminRequest.Revocation revocation) {
+        ClusterMap map = appliedMap;
+        if (map.revokedKeys.containsKey(revocation.keyId())) {
+            return map.version;
+        }
+        requirePlanner().pendingRevocations.putIfAbsent(revocation.keyId(), revocation.secretHash());
+        return null;
     }
 
     FencingToken issueFencingToken() {

@@ -1,6 +1,14 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.MapChange;
+import io.fairbuzz.server.cluster.map.MapCodec;
+import io.fairbuzz.server.cluster.map.Member;
+import io.fairbuzz.server.cluster.planning.PlacementRequest;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationException;
 import io.fairbuzz.server.transport.MessageType;
@@ -8,6 +16,7 @@ import io.fairbuzz.server.transport.NodeTransport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -72,6 +81,10 @@ final class ControlServer {
             case CANCEL_DRAIN ->
                 requireControlReplica()
                         .setDraining(request.nodeId(), false, request.fencingToken(), request.idempotencyKey());
+            case REVOKE_KEY ->
+                CompletableFuture.completedFuture(new AdminRequest.Reply(
+                        null, requireControlReplica().revokeKey(Objects.requireNonNull(request.revocation())), null));
+            case REFRESH_MAP -> client.confirmMap().thenApply(_ -> AdminRequest.Reply.DONE);
             case ISSUE_FENCING_TOKEN ->
                 CompletableFuture.completedFuture(requireControlReplica().issueFencingToken());
         });
@@ -105,6 +118,9 @@ final class ControlServer {
         if (heartbeat.mapVersion() > map.version) {
             addresses.reportAddress(sender.nodeId(), sender.peerAddress());
             client.suggestContact(sender.nodeId());
+            if (map.version == 0) {
+                client.fetchFirstMap(sender.nodeId());
+            }
         }
         ControlReplica control = replicas.findControlReplica();
         String leader =

@@ -1,5 +1,7 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
@@ -10,7 +12,7 @@ import java.util.stream.Stream;
 
 /**
  * Tells founders outside the control group that the cluster exists. No node needs to contact them otherwise, so with empty
- * disks they would form another. See journal/second-founding.md.
+ * disks they would form another. See journal/bugs/second-founding.md.
  */
 final class FounderNotifier {
     private FounderNotifier() {}

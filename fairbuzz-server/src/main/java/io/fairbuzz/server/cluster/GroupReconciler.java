@@ -1,7 +1,9 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.timing.Timeouts;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
 import io.fairbuzz.server.replication.ReplicatedLog;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,9 +21,6 @@ import org.slf4j.LoggerFactory;
  */
 final class GroupReconciler {
     private static final Logger LOGGER = LoggerFactory.getLogger(GroupReconciler.class);
-    /** A handover waits at most this long for a moment at which the shard has no open question. */
-    private static final Duration MAX_HANDOVER_DELAY = Duration.ofSeconds(15);
-
     private static final long RETRY_DELAY_MILLIS = 2000;
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
@@ -28,7 +28,7 @@ final class GroupReconciler {
     private final NodeServices services;
     private final SuccessorSelector selector;
     private final Map<Integer, CompletableFuture<Void>> operations = new HashMap<>();
-    private final Map<Integer, Long> handoverDeadlinesNanos = new HashMap<>();
+    private final Map<Integer, HandoverDelay> handoverDelays = new HashMap<>();
     private final Map<Integer, Long> completedMoveVersions = new ConcurrentHashMap<>();
 
     GroupReconciler(String localNodeId, NodeServices services, ControlClient client) {
@@ -51,13 +51,13 @@ final class GroupReconciler {
      */
     void reconcileGroups(ClusterMap map, Map<Integer, ReplicatedLog> logs, boolean mapIsCurrent, boolean leaving) {
         operations.values().removeIf(CompletableFuture::isDone);
-        handoverDeadlinesNanos.keySet().retainAll(logs.keySet());
+        handoverDelays.keySet().retainAll(logs.keySet());
         completedMoveVersions.keySet().retainAll(logs.keySet());
         selector.retainShards(logs.keySet());
         logs.forEach((shard, log) -> {
             Assignment assignment = map.findAssignment(shard);
             if (assignment == null || !localNodeId.equals(log.getLeader())) {
-                handoverDeadlinesNanos.remove(shard);
+                handoverDelays.remove(shard);
             } else if (!operations.containsKey(shard)) {
                 CompletableFuture<Void> operation = startOperation(map, assignment, log, mapIsCurrent, leaving);
                 operations.put(shard, operation.exceptionallyCompose(failure -> delayRetry(shard, failure)));
@@ -93,12 +93,16 @@ final class GroupReconciler {
             return changeMembers(assignment, log);
         }
         if (successors.isEmpty()) {
-            handoverDeadlinesNanos.remove(assignment.shard());
+            handoverDelays.remove(assignment.shard());
             return DONE;
         }
-        long deadlineNanos = handoverDeadlinesNanos.computeIfAbsent(
-                assignment.shard(), shard -> System.nanoTime() + MAX_HANDOVER_DELAY.toNanos());
-        return transferLeadership(assignment.shard(), log, successors, leaving || removed, deadlineNanos);
+        int shard = assignment.shard();
+        HandoverDelay delay = handoverDelays.computeIfAbsent(shard, _ -> new HandoverDelay());
+        BooleanSupplier allowed = () -> delay.checkHandover(
+                shard == Assignment.CONTROL_GROUP ? Timeouts.NEVER : services.getOldestRoundStartMicros(shard),
+                leaving,
+                TimeUnit.NANOSECONDS.toMicros(System.nanoTime()));
+        return transferLeadership(shard, log, successors, leaving || removed, allowed);
     }
 
     private CompletableFuture<Void> changeMembers(Assignment assignment, ReplicatedLog log) {
@@ -111,13 +115,13 @@ final class GroupReconciler {
     }
 
     private CompletableFuture<Void> transferLeadership(
-            int shard, ReplicatedLog log, List<String> successors, boolean required, long deadlineNanos) {
-        if (!isHandoverAllowed(shard, deadlineNanos)) {
+            int shard, ReplicatedLog log, List<String> successors, boolean required, BooleanSupplier allowed) {
+        if (!allowed.getAsBoolean()) {
             return DONE;
         }
         return selector.selectSuccessor(shard, successors, required, System.nanoTime())
                 .thenCompose(successor -> {
-                    if (successor.isEmpty() || !isHandoverAllowed(shard, deadlineNanos)) {
+                    if (successor.isEmpty() || !allowed.getAsBoolean()) {
                         return DONE;
                     }
                     LOGGER.info("Handing the leadership of {} to {}", Assignment.describeGroup(shard), successor.get());
@@ -125,12 +129,6 @@ final class GroupReconciler {
                             .whenComplete(
                                     (_, failure) -> selector.recordHandover(shard, failure == null, System.nanoTime()));
                 });
-    }
-
-    private boolean isHandoverAllowed(int shard, long deadlineNanos) {
-        return shard == Assignment.CONTROL_GROUP
-                || !services.hasOpenQuestions(shard)
-                || System.nanoTime() - deadlineNanos > 0;
     }
 
     private static CompletableFuture<Void> delayRetry(int shard, Throwable failure) {

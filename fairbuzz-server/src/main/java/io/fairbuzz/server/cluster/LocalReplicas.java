@@ -1,11 +1,16 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.MapFile;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.replication.NodeInventory;
-import io.fairbuzz.server.replication.ReplicaDirectory;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.replication.storage.ReplicaDirectory;
 import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.storage.Directories;
 import io.fairbuzz.server.transport.ProtocolVersions;

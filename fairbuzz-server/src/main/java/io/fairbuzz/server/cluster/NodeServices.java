@@ -1,6 +1,8 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.auth.SecurityReport;
+import io.fairbuzz.server.cluster.heartbeat.LoadReport;
+import io.fairbuzz.server.cluster.heartbeat.PlayerMove;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import java.io.IOException;
 import java.util.List;
@@ -20,7 +22,8 @@ public interface NodeServices {
 
     int getSeatCount(int shard);
 
-    boolean hasOpenQuestions(int shard);
+    /** Returns when the shard's oldest open question started, on the clock of {@link System#nanoTime}, or {@code Timeouts.NEVER}. */
+    long getOldestRoundStartMicros(int shard);
 
     int getPlayerCount();
 

@@ -1,5 +1,7 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.cluster.map.ClusterView;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;

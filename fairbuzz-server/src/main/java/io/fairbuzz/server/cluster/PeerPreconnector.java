@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.cluster.map.Member;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,10 @@ public final class PeerPreconnector implements AutoCloseable {
     /** Bounds the rate of handshakes. */
     static final int MAX_MESSAGES_PER_TICK = 16;
 
-    /** A larger full mesh would saturate a host with handshakes, so its nodes connect on demand. See journal/large-clusters.md. */
+    /**
+     * A larger full mesh would saturate a host with handshakes, so its nodes connect on demand. See
+     * journal/decisions/large-clusters.md.
+     */
     private static final int MAX_CONNECTIONS_PER_HOST = 256;
 
     private static final long TICK_SECONDS = 2;

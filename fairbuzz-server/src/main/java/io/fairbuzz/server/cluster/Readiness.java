@@ -1,12 +1,15 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.planning.ReplicaPlacer;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a starting node has joined and recovered. It needs no control leader once the node is in the map. */
-final class Readiness {
+public final class Readiness {
     private Readiness() {}
 
     /** Returns what the node still waits for, or null if it is ready. */
@@ -49,7 +52,7 @@ final class Readiness {
     }
 
     /** Rooms stay on their shards, so those created before an added node has one would leave it idle. */
-    static boolean isAwaitingShard(String nodeId, ClusterConfig config, ClusterMap map) {
+    public static boolean isAwaitingShard(String nodeId, ClusterConfig config, ClusterMap map) {
         List<Assignment> writableShards = map.getAssignments().stream()
                 .filter(assignment -> !assignment.isControlGroup() && !assignment.readOnly())
                 .toList();

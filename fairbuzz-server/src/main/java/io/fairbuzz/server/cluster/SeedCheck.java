@@ -1,6 +1,7 @@
 package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.server.auth.SecurityReport;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.Seed;
 import io.fairbuzz.server.transport.TransportException;

@@ -2,6 +2,12 @@ package io.fairbuzz.server.cluster;
 
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.protocol.cluster.ClusterStatus;
+import io.fairbuzz.server.cluster.heartbeat.RoomUpdate;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterView;
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.MapEditor;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.transport.ProtocolVersions;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -61,12 +67,18 @@ public class StaticCluster implements ClusterAdmin {
     }
 
     @Override
+    public CompletableFuture<List<String>> revokeKey(String keyId, String secretHash) {
+        editMap(map -> map.addedRevokedKeys.put(keyId, secretHash));
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
     public CompletableFuture<FencingToken> getFencingToken() {
         return CompletableFuture.completedFuture(new FencingToken(0, 0));
     }
 
     @Override
-    public CompletableFuture<String> placeRoom(int expectedPlayerCount) {
+    public CompletableFuture<String> placeRoom(int expectedPlayerCount, List<Integer> preferredShardIds) {
         return CompletableFuture.failedFuture(new UnsupportedOperationException());
     }
 

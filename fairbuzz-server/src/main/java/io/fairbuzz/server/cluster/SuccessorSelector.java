@@ -1,6 +1,8 @@
 package io.fairbuzz.server.cluster;
 
-import io.fairbuzz.server.cluster.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat.ReplicaReport;
+import io.fairbuzz.server.cluster.heartbeat.LoadReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

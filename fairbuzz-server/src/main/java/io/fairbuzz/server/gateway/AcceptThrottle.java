@@ -4,7 +4,7 @@ import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops accepting connections while a {@link HandshakeQueue} is full. Beyond its backlog the kernel then drops each SYN,
+ * Stops accepting connections while a {@link HandshakeQueue} is full, or {@link AcceptQueueMonitor} paces them. Beyond its backlog the kernel then drops each SYN,
  * which is the cheapest refusal, and the client's TCP repeats it. Thread-safe.
  */
 final class AcceptThrottle {
@@ -12,17 +12,17 @@ final class AcceptThrottle {
     static final int BACKLOG_SIZE = 1024;
 
     private @Nullable Channel serverChannel;
-    private int fullQueueCount;
+    private int pauseCount;
 
     synchronized void setServerChannel(Channel channel) {
         serverChannel = channel;
-        addFullQueues(0);
+        addPauses(0);
     }
 
-    synchronized void addFullQueues(int count) {
-        fullQueueCount += count;
+    synchronized void addPauses(int count) {
+        pauseCount += count;
         if (serverChannel != null) {
-            serverChannel.config().setAutoRead(fullQueueCount == 0);
+            serverChannel.config().setAutoRead(pauseCount == 0);
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.auth.ApiKey;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -34,7 +34,7 @@ final class AnonymousInputMeter extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof Access) {
+        if (event instanceof ApiKey) {
             admission.registerHost(context.channel());
             context.pipeline().remove(this);
         } else {

@@ -2,7 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.server.auth.ClientSecurity;
-import io.fairbuzz.server.cluster.PlayerMove;
+import io.fairbuzz.server.cluster.heartbeat.PlayerMove;
 import io.fairbuzz.server.shard.StreamRouter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.FunctionTimer;
@@ -65,6 +65,10 @@ public final class ClientPort implements AutoCloseable {
                 .register(options.meterRegistry());
         FunctionCounter.builder("fairbuzz.gateway.rebalancing.moves", mover, value -> (double) value.getMoveCount())
                 .description("Players asked to join another node to even out the load")
+                .register(options.meterRegistry());
+        FunctionCounter.builder("fairbuzz.gateway.alarm", silenceMonitor, monitor -> monitor.getAlarmMicros() / 1e6)
+                .baseUnit("seconds")
+                .description("Time in which too many of this node's connections were silent")
                 .register(options.meterRegistry());
         return new ClientPort(drivers, server, mover, endpoints, silenceMonitor);
     }

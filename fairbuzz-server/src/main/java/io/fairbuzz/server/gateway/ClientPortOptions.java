@@ -27,6 +27,11 @@ public record ClientPortOptions(
     /** Heap reserved for each connection: about twice what a player uses on its gateway and its three replicas. */
     private static final long HEAP_BYTES_PER_CONNECTION = 8192;
 
+    /** Returns how many of {@code maxConnectionCount} connections players may use outside the reserve. */
+    public static int computeMaxPlayerCount(int maxConnectionCount) {
+        return maxConnectionCount - Math.ceilDiv(maxConnectionCount, 20);
+    }
+
     /** Returns the connection count that fits the heap and leaves file descriptors for storage and other nodes. */
     public static int computeDefaultMaxConnectionCount() {
         long limit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;

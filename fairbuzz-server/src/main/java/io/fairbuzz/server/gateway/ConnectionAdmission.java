@@ -1,5 +1,6 @@
 package io.fairbuzz.server.gateway;
 
+import io.fairbuzz.protocol.player.CloseCodes;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.Counter;
@@ -25,6 +26,7 @@ final class ConnectionAdmission {
     static final String LIMIT_CLOSE_REASON = "connection limit reached";
 
     final ConnectionBudget unsentFrames;
+    final Counter pacedConnections;
 
     private final int maxConnectionCount;
     private final int evictionThreshold;
@@ -54,6 +56,8 @@ final class ConnectionAdmission {
     private volatile boolean reserveExhausted;
     private volatile long refusingUntilMicros = Long.MIN_VALUE;
 
+    private volatile long congestedUntilMicros = Long.MIN_VALUE;
+
     ConnectionAdmission(int maxConnectionCount, MemoryLimits limits, MeterRegistry meterRegistry) {
 
         this.unsentFrames = new ConnectionBudget("player_frames", limits.playerFrameBytes(), meterRegistry);
@@ -61,10 +65,13 @@ final class ConnectionAdmission {
         this.evictionThreshold = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 100);
         this.maxProtectedCount = maxConnectionCount - (int) Math.ceilDiv(3L * maxConnectionCount, 100);
         this.maxProtectedCountWithReserve = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 50);
-        this.maxPlayerCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, 20);
+        this.maxPlayerCount = ClientPortOptions.computeMaxPlayerCount(maxConnectionCount);
         this.meterRegistry = meterRegistry;
         this.rejections = Counter.builder("fairbuzz.gateway.rejected.connections")
                 .description("Connections refused at the connection limit")
+                .register(meterRegistry);
+        this.pacedConnections = Counter.builder("fairbuzz.gateway.paced.connections")
+                .description("Connections accepted at a limited rate, because most pongs were late")
                 .register(meterRegistry);
         this.evictions = ConnectionBudget.createEvictionCounter("connections", meterRegistry);
         Gauge.builder("fairbuzz.gateway.connections", connectionCount::get)
@@ -179,6 +186,15 @@ final class ConnectionAdmission {
         return reserveExhausted || nowMicros < refusingUntilMicros;
     }
 
+    /** Called at each tick of an event loop whose connections are congested. */
+    void recordCongestion(long nowMicros) {
+        congestedUntilMicros = nowMicros + OverloadDetector.OVERLOAD_MICROS;
+    }
+
+    boolean isCongested(long nowMicros) {
+        return nowMicros < congestedUntilMicros;
+    }
+
     boolean isReserveInUse() {
         return freeSlotCount < 0;
     }
@@ -187,10 +203,12 @@ final class ConnectionAdmission {
         return playerCount.get();
     }
 
-    void recordClose(int closeCode) {
+    /** Only code 4002 has a bounded set of reasons. */
+    void recordClose(int closeCode, String reason) {
         Counter.builder("fairbuzz.gateway.closes")
                 .description("WebSockets that the node closed, by close code")
                 .tag("code", Integer.toString(closeCode))
+                .tag("reason", closeCode == CloseCodes.TRY_NEXT_ENDPOINT ? reason : "")
                 .register(meterRegistry)
                 .increment();
     }

@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 /**
  * Holds one event loop's new connections before their TLS handshakes, and starts those in short time slices. Connected
  * players and started handshakes therefore go first, and a connection that closes or is refused while it waits costs no
- * cryptography. Use it only on that loop. See journal/mass-reconnects.md.
+ * cryptography. Use it only on that loop. See journal/decisions/mass-reconnects.md.
  */
 final class HandshakeQueue {
     /** A client replaces an attempt after 8 s, of which a 900 ms link needs 3.6 s. */
@@ -106,7 +106,7 @@ final class HandshakeQueue {
     private void updateThrottle() {
         if (isFull ? gatesByArrival.size() <= CAPACITY / 2 : gatesByArrival.size() >= CAPACITY) {
             isFull = !isFull;
-            acceptThrottle.addFullQueues(isFull ? 1 : -1);
+            acceptThrottle.addPauses(isFull ? 1 : -1);
         }
     }
 

@@ -1,7 +1,7 @@
 package io.fairbuzz.server.gateway;
 
-import io.fairbuzz.server.api.EndpointSelector;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.api.rooms.EndpointSelector;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,16 @@ public final class NodeEndpoints {
     }
 
     List<String> listOtherUrls(String roomId) {
+        return removeOwnUrl(listUrls(roomId));
+    }
+
+    List<String> listOtherReplicaUrls(String roomId) {
+        return removeOwnUrl(selector.selectReplicaEndpoints(roomId));
+    }
+
+    private List<String> removeOwnUrl(List<String> urls) {
         String ownUrl = findUrl(nodeId);
-        return listUrls(roomId).stream().filter(url -> !url.equals(ownUrl)).toList();
+        return urls.stream().filter(url -> !url.equals(ownUrl)).toList();
     }
 
     List<String> listStandbyUrls(String roomId) {

@@ -4,6 +4,7 @@ import io.fairbuzz.core.model.EarlierSessions;
 import io.fairbuzz.protocol.player.JsonBuffer;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
+import io.fairbuzz.protocol.player.StandingsCodec;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -49,6 +50,14 @@ sealed interface OutboundFrame {
         @Override
         public void appendPayload(JsonBuffer output) {
             ServerMessageCodec.appendRulingSuffix(outcome, output.appendRaw(prefix));
+        }
+    }
+
+    @SuppressWarnings("ArrayRecordComponent") // The prefix is shared and never modified.
+    record Standings(byte[] prefix, ServerMessage.Score you) implements OutboundFrame {
+        @Override
+        public void appendPayload(JsonBuffer output) {
+            StandingsCodec.appendSuffix(you, output.appendRaw(prefix));
         }
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Polls the sockets of one event loop's joined players, and decides whose input wakes the loop. A wake-up costs more than
  * a frame, and kernel timestamps keep the arrival times, so among many players only an awaited response causes one. All
- * other input is read at the next wake-up. See journal/player-sockets.md.
+ * other input is read at the next wake-up. See journal/decisions/player-sockets.md.
  */
 final class PlayerPoller implements EpollIoHandle {
     /** With fewer sockets, all input wakes the loop. */

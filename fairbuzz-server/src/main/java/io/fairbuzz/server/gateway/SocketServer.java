@@ -2,7 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
-import io.fairbuzz.server.metrics.RoundStages;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -70,8 +70,7 @@ final class SocketServer implements AutoCloseable {
             throws IOException {
         admission = new ConnectionAdmission(options.maxConnectionCount(), limits, options.meterRegistry());
         anonymousInput = new ConnectionBudget("anonymous_input", limits.anonymousInputBytes(), options.meterRegistry());
-        eventLoops = createEventLoops(
-                options.eventLoopCount(), useEpoll, new RoundStages(options.meterRegistry()), admission);
+        eventLoops = createEventLoops(options.eventLoopCount(), useEpoll, options.meterRegistry(), admission);
         AcceptThrottle acceptThrottle = new AcceptThrottle();
         for (EventExecutor executor : eventLoops) {
             GatewayEventLoop loop = (GatewayEventLoop) executor;
@@ -94,7 +93,7 @@ final class SocketServer implements AutoCloseable {
                 .option(
                         ChannelOption.SO_BACKLOG,
                         options.tlsContext() == null ? NetUtil.SOMAXCONN : AcceptThrottle.BACKLOG_SIZE)
-                .handler(new AcceptQueueMonitor(admission))
+                .handler(new AcceptQueueMonitor(admission, acceptThrottle, options.eventLoopCount()))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, RECEIVE_ALLOCATOR)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override
@@ -146,12 +145,12 @@ final class SocketServer implements AutoCloseable {
     }
 
     private static EventLoopGroup createEventLoops(
-            int count, boolean useEpoll, RoundStages stages, ConnectionAdmission admission) {
+            int count, boolean useEpoll, MeterRegistry meterRegistry, ConnectionAdmission admission) {
         // The handler factory is unused: each loop creates its own around its DrainTracker.
         return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("gateway"), NioIoHandler.newFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory handlerFactory, Object... arguments) {
-                return new GatewayEventLoop(this, executor, useEpoll, stages, admission);
+                return new GatewayEventLoop(this, executor, useEpoll, meterRegistry, admission);
             }
         };
     }

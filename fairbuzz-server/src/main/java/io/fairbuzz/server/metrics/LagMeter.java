@@ -21,6 +21,9 @@ public final class LagMeter {
     /** A window with fewer sampled answers, about 128 real ones, is discarded. */
     private static final int MIN_ANSWER_SAMPLE_COUNT = 8;
 
+    /** So is one that is this many times smaller than the current sample's. It holds the late answers of that burst, and shows no load. */
+    private static final int MIN_SAMPLE_DIVISOR = 4;
+
     /** One burst's lag. {@code sequence} counts a process's bursts from 1. */
     public record Sample(long sequence, int lagMillis) {}
 
@@ -30,6 +33,7 @@ public final class LagMeter {
     private List<TimerTotal> windowStartTotals;
     private long windowStartMillis;
     private long sampledAtMillis;
+    private long sampledAnswerCount;
     private @Nullable Sample sample;
 
     public LagMeter(MeterRegistry registry) {
@@ -46,17 +50,24 @@ public final class LagMeter {
                 timers.getFirst().count() - windowStartTotals.getFirst().count();
         if (answerCount == 0 || nowMillis - windowStartMillis >= WINDOW_MILLIS) {
             List<TimerTotal> totals = readTotals();
-            if (answerCount >= MIN_ANSWER_SAMPLE_COUNT) {
+            boolean hasOnlyStragglers =
+                    hasCurrentSample(nowMillis) && MIN_SAMPLE_DIVISOR * answerCount < sampledAnswerCount;
+            if (answerCount >= MIN_ANSWER_SAMPLE_COUNT && !hasOnlyStragglers) {
                 double lagMillis = IntStream.range(0, totals.size())
                         .mapToDouble(index -> totals.get(index).computeMeanMillisSince(windowStartTotals.get(index)))
                         .sum();
                 sample = new Sample(sample == null ? 1 : sample.sequence + 1, (int) Math.round(lagMillis));
                 sampledAtMillis = nowMillis;
+                sampledAnswerCount = answerCount;
             }
             windowStartTotals = totals;
             windowStartMillis = nowMillis;
         }
-        return nowMillis - sampledAtMillis <= MAX_SAMPLE_AGE_MILLIS ? sample : null;
+        return hasCurrentSample(nowMillis) ? sample : null;
+    }
+
+    private boolean hasCurrentSample(long nowMillis) {
+        return nowMillis - sampledAtMillis <= MAX_SAMPLE_AGE_MILLIS;
     }
 
     private List<TimerTotal> readTotals() {

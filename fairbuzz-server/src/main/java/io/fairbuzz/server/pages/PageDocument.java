@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
 record PageDocument(String html, String contentSecurityPolicy) {
     private static final Pattern FILE_REFERENCE =
             Pattern.compile("<script type=\"module\" src=\"(?<script>[^\"]+)\"></script>"
+                    + "|<script src=\"(?<library>[^\"]+)\"></script>"
                     + "|<link rel=\"stylesheet\" href=\"(?<style>[^\"]+)\" />"
                     + "|(?<=\")(?<image>[\\w/-]+\\.svg)(?=\")");
 
@@ -34,6 +35,11 @@ record PageDocument(String html, String contentSecurityPolicy) {
                         " type=\"module\"",
                         ModuleBundler.bundleModules(entryPath, sourceReader),
                         hashSources);
+            }
+            if (reference.group("library") != null) {
+                String script = sourceReader.apply(
+                        base.resolve(reference.group("library")).toString());
+                return createInlineElement("script", "", script, hashSources);
             }
             if (reference.group("style") != null) {
                 String css = sourceReader.apply(

@@ -1,18 +1,25 @@
 package io.fairbuzz.server.shard;
 
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
-import io.fairbuzz.core.primary.ReplicaEnvironment;
 import io.fairbuzz.core.primary.ShardReplica;
+import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
+import io.fairbuzz.core.show.ShowEnvironment;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.SilenceMonitor;
+import io.fairbuzz.core.wait.TimeoutCause;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The clock, log, network and metrics of a {@link HostedReplica}'s {@link ShardReplica}. That replica's thread owns the mutable fields. */
@@ -22,6 +29,7 @@ final class HostedEnvironment implements ReplicaEnvironment {
     private final int shard;
     private final ReplicaServices services;
     private final CompletableFuture<ReplicatedLog> startedLog;
+    private final Executor shardThread;
 
     /** When the primary appended each entry that it has not applied yet. */
     private final Queue<Long> appendTimes = new ArrayDeque<>();
@@ -35,7 +43,9 @@ final class HostedEnvironment implements ReplicaEnvironment {
      */
     private long currentAt = Long.MIN_VALUE;
 
-    HostedEnvironment(int shard, ReplicaServices services, CompletableFuture<ReplicatedLog> startedLog) {
+    HostedEnvironment(
+            int shard, ReplicaServices services, CompletableFuture<ReplicatedLog> startedLog, Executor shardThread) {
+        this.shardThread = shardThread;
         this.shard = shard;
         this.services = services;
         this.startedLog = startedLog;
@@ -80,6 +90,22 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public void sendRequest(int targetShard, HostRequest request, Consumer<HostReply> onReply) {
+        runOnShardThread(
+                services.shardClient().thenCompose(client -> client.sendRequest(targetShard, request)), onReply);
+    }
+
+    @Override
+    public <T> void computeInBackground(Supplier<T> computation, Consumer<T> onResult) {
+        runOnShardThread(CompletableFuture.supplyAsync(computation), onResult);
+    }
+
+    @Override
+    public long readEpochMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public long getClockId() {
         return clockId;
     }
@@ -119,6 +145,11 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public long getZoneRoundTripMicros() {
+        return services.router().getZoneRoundTripMicros();
+    }
+
+    @Override
     public boolean hasUnresponsivePeer() {
         return services.router().hasUnresponsivePeer();
     }
@@ -144,7 +175,22 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public void observeTimeout(TimeoutCause cause) {
+        services.metrics().recordTimeout(cause);
+    }
+
+    @Override
     public void observeLateWinner() {
         services.metrics().recordLateWinner();
+    }
+
+    @Override
+    public void observeShowStage(ShowEnvironment.Stage stage, long durationMicros) {
+        services.showStages().recordDuration(stage, durationMicros);
+    }
+
+    /** A failure of {@code result} is a defect, and stops the replica like any other. */
+    private <T> void runOnShardThread(CompletableFuture<T> result, Consumer<T> onResult) {
+        result.whenComplete((_, _) -> shardThread.execute(() -> onResult.accept(result.join())));
     }
 }

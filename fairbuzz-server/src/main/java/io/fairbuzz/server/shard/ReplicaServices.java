@@ -1,6 +1,8 @@
 package io.fairbuzz.server.shard;
 
+import io.fairbuzz.server.metrics.ShowStages;
 import io.fairbuzz.server.replication.ReplicationService;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntSupplier;
@@ -14,4 +16,6 @@ record ReplicaServices(
         BooleanSupplier acceptingPlayers,
         IntSupplier protocolVersion,
         DoubleSupplier seatBudgetUsage,
-        LongSupplier openQuestionLimitBytes) {}
+        LongSupplier openQuestionLimitBytes,
+        CompletableFuture<ShardClient> shardClient,
+        ShowStages showStages) {}

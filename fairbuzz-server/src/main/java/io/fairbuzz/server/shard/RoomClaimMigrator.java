@@ -5,7 +5,7 @@ import io.fairbuzz.core.archive.RoomStore;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.RoomIds;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;

@@ -6,7 +6,7 @@ import io.fairbuzz.core.archive.RoomStore;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.primary.ShardReplica;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -139,7 +139,7 @@ public final class RoomEraser implements AutoCloseable {
     private void eraseIfDue(int shard, HostedReplica hosted)
             throws InterruptedException, ExecutionException, TimeoutException, IOException {
         long startedAt = System.nanoTime();
-        awaitResult(hosted.applyDeferredEntries());
+        awaitResult(hosted.awaitDeferredEntries());
         if (startedAt - nextPassTimes.getOrDefault(shard, startedAt) < 0
                 || hosted.getLog().isRecovering()
                 || (hosted.archive.getRooms().listPendingErasures(1).isEmpty()

@@ -4,7 +4,7 @@ import io.fairbuzz.core.archive.RosterMerge;
 import io.fairbuzz.core.archive.RosterPage;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

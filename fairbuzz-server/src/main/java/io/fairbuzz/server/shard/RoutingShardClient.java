@@ -5,7 +5,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.RequestDescriptor;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.time.Duration;
@@ -60,6 +60,7 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
         this.transport = transport;
         this.cluster = cluster;
         this.host = host;
+        host.setShardClient(this);
         transport.registerRequestHandler(MessageType.HOST_REQUEST, (_, payload) -> serveRemoteRequest(payload));
         transport.registerRequestHandler(MessageType.HOST_READ, (_, payload) -> serveRemoteRequest(payload));
     }
@@ -80,7 +81,7 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
     @Override
     public CompletableFuture<Void> catchUpLocalReplicas() {
         return host.catchUpReplicas()
-                .orTimeout(CATCH_UP_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .orTimeout(CATCH_UP_TIMEOUT_MILLIS + host.getCatchUpDelayMillis(), TimeUnit.MILLISECONDS)
                 .exceptionally(_ -> null);
     }
 

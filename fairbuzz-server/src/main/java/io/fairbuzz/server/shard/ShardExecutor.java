@@ -75,6 +75,11 @@ final class ShardExecutor implements Executor, AutoCloseable {
         submitTask(orderedTasks, task, roundToGrid(maxDelayMicros), false);
     }
 
+    /** Like {@link #execute}, but leaves the earlier tasks their delays. */
+    void executeAfterDelayed(Runnable task) {
+        submitTask(orderedTasks, task, readClock(), false);
+    }
+
     /** Runs {@code task}, which handles a packet, in order with other packets only. */
     void executePacketTask(Runnable task) {
         submitTask(packetTasks, task, TaskQueue.IMMEDIATELY, false);

@@ -2,15 +2,18 @@ package io.fairbuzz.server.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fairbuzz.core.timing.Timeouts;
 import io.fairbuzz.server.FatalError;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.memory.MemoryLimits;
-import io.fairbuzz.server.replication.ReplicaDirectory;
+import io.fairbuzz.server.metrics.ShowStages;
 import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.replication.storage.ReplicaDirectory;
 import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -29,8 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class ShardHost implements AutoCloseable {
     private static final Pattern GROUP_ID = Pattern.compile("shard-([0-9]+)");
 
-    /** What a replica holds in memory. */
-    public record Activity(int seatCount, int openQuestionCount) {}
+    /** What a replica holds in memory. Without an open question, {@code oldestRoundStartMicros} is {@link Timeouts#NEVER}. */
+    public record Activity(int seatCount, long oldestRoundStartMicros) {
+        static final Activity NONE = new Activity(0, Timeouts.NEVER);
+    }
 
     private final Path directory;
     private final ClusterView cluster;
@@ -59,9 +65,16 @@ public final class ShardHost implements AutoCloseable {
                 acceptingPlayers,
                 cluster::getProtocolVersion,
                 this::getSeatBudgetUsage,
-                () -> MemoryLimits.DEFAULT.openQuestionBytes() / Math.max(1, replicas.size()));
+                () -> MemoryLimits.DEFAULT.openQuestionBytes() / Math.max(1, replicas.size()),
+                new CompletableFuture<>(),
+                new ShowStages(registry));
         Gauge.builder("fairbuzz.seat.budget.usage", this::getSeatBudgetUsage)
                 .description("The seats of this node's replicas as a fraction of their limit")
+                .register(registry);
+        TimeGauge.builder("fairbuzz.archive.lag", this::getArchiveLagMicros, TimeUnit.MICROSECONDS)
+                .description(
+                        "The age of the oldest feed event of this node's primaries that the continuous backup lacks")
+                .strongReference(true)
                 .register(registry);
         Gauge.builder(
                         "fairbuzz.shard.queue.depth",
@@ -120,10 +133,22 @@ public final class ShardHost implements AutoCloseable {
         return hosted == null ? null : hosted.getLog();
     }
 
-    /** Returns zeros if the replica is not running. */
+    /** Returns no seats and no open question if the replica is not running. */
     public Activity getActivity(int shard) {
         HostedReplica hosted = replicas.get(shard);
-        return hosted == null ? new Activity(0, 0) : hosted.getActivity();
+        return hosted == null ? Activity.NONE : hosted.getActivity();
+    }
+
+    /** Lets the primaries send requests to other shards. Earlier requests wait for this call. */
+    void setShardClient(ShardClient client) {
+        services.shardClient().complete(client);
+    }
+
+    /** Returns for how long {@link #catchUpReplicas} may wait for deferred entries. */
+    long getCatchUpDelayMillis() {
+        return replicas.values().stream().anyMatch(HostedReplica::isDeferringBurst)
+                ? HostedReplica.MAX_DEFERRAL_MICROS / 1000
+                : 0;
     }
 
     CompletableFuture<Void> catchUpReplicas() {
@@ -144,6 +169,14 @@ public final class ShardHost implements AutoCloseable {
     public synchronized void close() {
         List.copyOf(replicas.keySet())
                 .forEach(shard -> requireNonNull(replicas.remove(shard)).close());
+    }
+
+    private long getArchiveLagMicros() {
+        return replicas.values().stream()
+                .filter(HostedReplica::isLeading)
+                .mapToLong(hosted -> hosted.archiveLag.getLagMicros(hosted.environment.readClock()))
+                .max()
+                .orElse(0);
     }
 
     private double getSeatBudgetUsage() {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.RefusalReason;
+import io.fairbuzz.core.wait.TimeoutCause;
 import io.fairbuzz.server.metrics.RoundStages;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -14,6 +16,7 @@ import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +26,10 @@ final class ShardMetrics {
 
     private final Map<CloseEvidence.Reason, Timer> rulingWaits = new EnumMap<>(CloseEvidence.Reason.class);
     private final Map<RefusalReason, Counter> refusals = new EnumMap<>(RefusalReason.class);
+    private final Map<TimeoutCause, Counter> timeouts = new EnumMap<>(TimeoutCause.class);
     private final Counter acceptedAnswers;
     private final Counter lateWinners;
+    private final AtomicLong lastRulingEpochMillis = new AtomicLong();
 
     ShardMetrics(MeterRegistry registry) {
         stages = new RoundStages(registry);
@@ -51,13 +56,26 @@ final class ShardMetrics {
         acceptedAnswers = Counter.builder("fairbuzz.answers.accepted")
                 .description("Players' first answers that were accepted")
                 .register(registry);
+        for (TimeoutCause cause : TimeoutCause.values()) {
+            timeouts.put(
+                    cause,
+                    Counter.builder("fairbuzz.player.timeouts")
+                            .description("Players whom a question has stopped awaiting")
+                            .tag("cause", cause.name().toLowerCase(Locale.ROOT))
+                            .register(registry));
+        }
         lateWinners = Counter.builder("fairbuzz.answers.late.winners")
                 .description("Late answers that would have won")
+                .register(registry);
+        TimeGauge.builder("fairbuzz.ruling.timestamp", lastRulingEpochMillis::get, TimeUnit.MILLISECONDS)
+                .description("The Unix time at which a primary last committed a room's ruling, or its seal in a show")
+                .strongReference(true)
                 .register(registry);
     }
 
     /** {@code waitMicros} includes {@code commitMicros}. */
     void recordRuling(CloseEvidence evidence, long waitMicros, long commitMicros) {
+        lastRulingEpochMillis.set(System.currentTimeMillis());
         stages.recordDelay(RoundStages.Stage.COMMIT, commitMicros);
         if (evidence.reason() == CloseEvidence.Reason.ALL_RESPONDED) {
             stages.recordDelay(RoundStages.Stage.PRIMARY, Math.max(0, waitMicros - commitMicros));
@@ -67,6 +85,10 @@ final class ShardMetrics {
 
     void recordVerdict(@Nullable RefusalReason refusal) {
         (refusal == null ? acceptedAnswers : requireNonNull(refusals.get(refusal))).increment();
+    }
+
+    void recordTimeout(TimeoutCause cause) {
+        requireNonNull(timeouts.get(cause)).increment();
     }
 
     void recordLateWinner() {

@@ -8,7 +8,7 @@ import io.fairbuzz.core.gateway.ShardNetwork;
 import io.fairbuzz.core.stream.GatewayPacket;
 import io.fairbuzz.core.stream.ReplicaPacket;
 import io.fairbuzz.core.timing.SilenceMonitor;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.util.List;
@@ -94,6 +94,10 @@ public final class StreamRouter {
         return listOtherReplicas(shard).stream()
                 .map(cluster::findMember)
                 .anyMatch(member -> member != null && member.isAvailable());
+    }
+
+    long getZoneRoundTripMicros() {
+        return cluster.getZoneRoundTripMicros();
     }
 
     boolean hasUnresponsivePeer() {

@@ -16,6 +16,8 @@ public final class TlsFailures {
                 problem = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
             }
         }
-        return problem;
+        return problem != null && problem.contains("non-LDH")
+                ? "the JDK verifies no host name with an underscore, so use an alias or an IP address"
+                : problem;
     }
 }

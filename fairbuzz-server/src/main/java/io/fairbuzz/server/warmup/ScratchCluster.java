@@ -1,19 +1,19 @@
 package io.fairbuzz.server.warmup;
 
 import io.fairbuzz.server.api.HostApi;
-import io.fairbuzz.server.api.NodeHealth;
+import io.fairbuzz.server.api.http.NodeHealth;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
-import io.fairbuzz.server.cluster.ClusterView;
-import io.fairbuzz.server.cluster.Member;
 import io.fairbuzz.server.cluster.StaticCluster;
+import io.fairbuzz.server.cluster.map.ClusterView;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.gateway.ClientPort;
 import io.fairbuzz.server.gateway.ClientPortOptions;
 import io.fairbuzz.server.gateway.NodeEndpoints;
-import io.fairbuzz.server.replication.RaftReplicationService;
 import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.ReplicationService;
+import io.fairbuzz.server.replication.replica.RaftReplicationService;
 import io.fairbuzz.server.shard.RoutingShardClient;
 import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.shard.StreamRouter;
@@ -114,6 +114,7 @@ final class ScratchCluster implements AutoCloseable {
                 new NodeHealth(() -> true, () -> true, () -> false),
                 0,
                 null));
+        hostApi.setAuditOutput(_ -> {});
         ClientPort port = addComponent(ClientPort.start(
                 new ClientPortOptions(anyPort, 1, 1000, null, hostApi::configurePipeline, meters),
                 router,

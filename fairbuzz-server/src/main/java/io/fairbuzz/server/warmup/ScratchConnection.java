@@ -9,7 +9,7 @@ import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.PlayerProtocol;
 import io.fairbuzz.protocol.player.ServerMessage;
 import io.fairbuzz.protocol.player.ServerMessageCodec;
-import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.server.cluster.map.Member;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;

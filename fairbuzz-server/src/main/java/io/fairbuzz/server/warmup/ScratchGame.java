@@ -7,8 +7,11 @@ import io.fairbuzz.protocol.host.TokenResponse;
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.MalformedMessageException;
 import io.fairbuzz.protocol.player.ServerMessage;
-import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.protocol.show.CreatedShow;
+import io.fairbuzz.protocol.show.ShowRequest;
+import io.fairbuzz.server.cluster.map.Member;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,6 +27,9 @@ final class ScratchGame implements AutoCloseable {
     /** Large enough for the merging path of the JDK's sort. */
     private static final int LARGE_ROOM_SIZE = 70;
 
+    /** One round in this many is a question of a show that has all rooms. */
+    private static final int SHOW_PERIOD = 3;
+
     private record Player(String token, ScratchConnection connection) {}
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -31,6 +37,8 @@ final class ScratchGame implements AutoCloseable {
     private final List<ScratchConnection> hosts = new ArrayList<>();
     private final List<String> roomIds = new ArrayList<>();
     private final List<Player> players = new ArrayList<>();
+
+    private String showPath = "";
 
     ScratchGame(ScratchCluster cluster) {
         this.cluster = cluster;
@@ -55,6 +63,10 @@ final class ScratchGame implements AutoCloseable {
             grants.addAll(HostJson.decode(callApi("POST", "/v1/rooms/" + roomId + "/tokens", body), TokenResponse.class)
                     .tokens());
         }
+        String showBody = new String(HostJson.encode(ShowRequest.ofRooms(roomIds)), StandardCharsets.UTF_8);
+        showPath = "/v1/shows/"
+                + HostJson.decode(callApi("POST", "/v1/shows", showBody), CreatedShow.class)
+                        .showId();
         // Players connect last, because nothing answers their pings before the first round.
         for (PlayerGrant grant : grants) {
             players.add(connectPlayer(grant.token()));
@@ -65,10 +77,9 @@ final class ScratchGame implements AutoCloseable {
     }
 
     void playRound(int question) throws IOException, MalformedMessageException {
-        openQuestions(question);
-        for (int index = 0; index < roomIds.size(); index++) {
-            sendRequest(
-                    getHost(index), "GET", getQuestionPath(roomIds.get(index), question) + "/ruling?wait_ms=5000", "");
+        List<String> questionPaths = question % SHOW_PERIOD == 0 ? openShowQuestion(question) : openQuestions(question);
+        for (int index = 0; index < questionPaths.size(); index++) {
+            sendRequest(getHost(index), "GET", questionPaths.get(index) + "/ruling?wait_ms=5000", "");
         }
         reconnectPlayer(random.nextInt(players.size()));
         List<ClientMessage> answers = new ArrayList<>();
@@ -78,10 +89,10 @@ final class ScratchGame implements AutoCloseable {
         for (Player player : players) {
             player.connection().readMessage(ServerMessage.Ruling.class);
         }
-        for (int index = 0; index < roomIds.size(); index++) {
+        for (int index = 0; index < questionPaths.size(); index++) {
             getHost(index).readResponse();
         }
-        callApi("GET", getQuestionPath(roomIds.getLast(), question) + "/ruling?limit=10", "");
+        callApi("GET", questionPaths.getLast() + "/ruling?limit=10", "");
 
         int index = random.nextInt(players.size());
         players.get(index).connection().sendMessage(answers.get(index));
@@ -105,11 +116,26 @@ final class ScratchGame implements AutoCloseable {
         }
     }
 
-    private void openQuestions(int question) throws IOException {
-        String body = "{\"prompt\":{\"text\":\"warm-up\",\"round\":" + question
+    private static String createQuestionBody(int question) {
+        return "{\"prompt\":{\"text\":\"warm-up\",\"round\":" + question
                 + "},\"answer_window_ms\":1000,\"min_reaction_ms\":1"
-                + (question % 2 == 0 ? ",\"correct_choices\":[\"a\"]" : "")
+                + (question % 2 == 0 ? ",\"correct_choices\":[\"a\",\"\\u00e9\"]" : "")
+                + (question % 4 == 0
+                        ? ",\"grading\":\"text\",\"points\":{\"win\":1,\"speed\":100},\"reveal\":true"
+                        : "")
                 + (question % 5 == 0 ? ",\"close_after\":{\"answer_count\":1,\"trailing_ms\":10}}" : "}");
+    }
+
+    /** Returns the path of the show's question, which is each room's {@code question}. */
+    private List<String> openShowQuestion(int question) throws IOException {
+        String path = showPath + "/questions/" + question / SHOW_PERIOD;
+        callApi("PUT", path, createQuestionBody(question));
+        return List.of(path);
+    }
+
+    /** Returns the path of the question in each room. */
+    private List<String> openQuestions(int question) throws IOException {
+        String body = createQuestionBody(question);
         ScratchConnection host = getHost(question);
         List<List<String>> groups =
                 roomIds.stream().gather(Gatherers.windowFixed(3)).toList();
@@ -130,6 +156,7 @@ final class ScratchGame implements AutoCloseable {
         for (int index = 0; index < 2 * groups.size(); index++) {
             host.readResponse();
         }
+        return roomIds.stream().map(roomId -> getQuestionPath(roomId, question)).toList();
     }
 
     private ScratchConnection getHost(int index) {

@@ -3,8 +3,11 @@ package io.fairbuzz.server.api;
 import io.fairbuzz.core.host.FencingToken;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.server.api.http.NodeHealth;
+import io.fairbuzz.server.auth.ApiKey;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
+import io.fairbuzz.server.auth.Scope;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.shard.ShardClient;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -25,11 +28,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The host API on a loopback port, over scripted shards. {@link #call} checks each exchange against the OpenAPI document. */
 class ApiServer implements ShardClient, AutoCloseable {
@@ -38,7 +43,12 @@ class ApiServer implements ShardClient, AutoCloseable {
     static final MemoryLimits LIMITS =
             new MemoryLimits(4 << 20, 8 << 20, 16 << 20, 16 << 20, 8 << 20, 32 << 20, Long.MAX_VALUE);
 
-    final KeyFile keys = KeyFile.generate();
+    /** Each scope but {@code PUBLIC} has a key of that ID, and "a-host" and "a-judge" have the namespace "a". */
+    final KeyFile keys = Stream.concat(
+                    Stream.of(Scope.values()).skip(1).map(scope -> createKey(scope.getPublicName(), scope, null)),
+                    Stream.of(createKey("a-host", Scope.HOST, "a"), createKey("a-judge", Scope.JUDGE, "a")))
+            .reduce(KeyFile.generate(), KeyFile::addApiKey, (_, last) -> last);
+
     final ClientSecurity security = createSecurity();
     final FakeCluster cluster = new FakeCluster(3);
     final BlockingQueue<HostRequest> shardRequests = new LinkedBlockingQueue<>();
@@ -77,6 +87,14 @@ class ApiServer implements ShardClient, AutoCloseable {
             .syncUninterruptibly()
             .channel()
             .localAddress();
+
+    static String getSecret(String keyId) {
+        return keyId + "=" + "s".repeat(32);
+    }
+
+    private static ApiKey createKey(String keyId, Scope scope, String namespace) {
+        return new ApiKey(keyId, getSecret(keyId), List.of(scope), namespace);
+    }
 
     ClientSecurity createSecurity() {
         return ClientSecurity.fromKeys(keys);

@@ -1,8 +1,8 @@
 package io.fairbuzz.server.api;
 
 import io.fairbuzz.protocol.cluster.ClusterStatus;
-import io.fairbuzz.server.cluster.Member;
 import io.fairbuzz.server.cluster.StaticCluster;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;

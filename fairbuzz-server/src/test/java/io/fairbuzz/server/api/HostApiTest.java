@@ -19,9 +19,13 @@ import io.fairbuzz.core.model.PlayerOutcome;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.protocol.host.HostJson;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.api.calls.SchedulingShardClient;
+import io.fairbuzz.server.api.http.ErrorCode;
+import io.fairbuzz.server.api.http.Responses;
+import io.fairbuzz.server.api.http.Route;
 import io.fairbuzz.server.auth.PlayerIdentity;
-import io.fairbuzz.server.cluster.Member;
+import io.fairbuzz.server.auth.Scope;
+import io.fairbuzz.server.cluster.map.Member;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Duration;
@@ -54,7 +58,7 @@ class HostApiTest {
                 .toList();
         List<String> pageRoutes = new PageRoutes(Runnable::run)
                 .getRoutes().stream()
-                        .filter(route -> route.access() == Access.PUBLIC)
+                        .filter(route -> route.scope() == Scope.PUBLIC)
                         .map(HostApiTest::describeRoute)
                         .toList();
         assertThat(server.api.getRoutes().stream()
@@ -83,7 +87,8 @@ class HostApiTest {
             String path = String.join("/", route.segments())
                     .replace("{room_id}", ROOM_ID)
                     .replaceAll("\\{\\w+}", "1");
-            if (path.equals("/v1/play") || (!path.startsWith("/v1") && !path.equals("/metrics"))) {
+            if (List.of("/v1/play", "/v1/join").contains(path)
+                    || (!path.startsWith("/v1") && !path.equals("/metrics"))) {
                 continue;
             }
             String method = route.method().name();

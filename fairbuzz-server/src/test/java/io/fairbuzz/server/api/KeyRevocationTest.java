@@ -3,7 +3,6 @@ package io.fairbuzz.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.server.auth.Access;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.ClientSecurityConfig;
 import io.fairbuzz.server.auth.KeyFile;
@@ -35,7 +34,7 @@ class KeyRevocationTest {
             assertThat(reader.readLine()).isEmpty();
 
             KeyFile.generate().write(keysFile);
-            while (security.getAccess(apiKey) != Access.PUBLIC) {
+            while (security.findApiKey(apiKey) != null) {
                 Thread.sleep(20);
             }
             socket.getOutputStream().write("{\"prompt\":1}".getBytes(UTF_8));

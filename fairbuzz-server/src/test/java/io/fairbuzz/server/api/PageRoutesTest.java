@@ -3,6 +3,9 @@ package io.fairbuzz.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.ContentNegotiation;
+import io.fairbuzz.server.api.http.Route;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -94,7 +97,7 @@ class PageRoutesTest {
         ContentNegotiation negotiation =
                 ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, List.of(lines)));
         return route.handler()
-                .handleRequest(new ApiRequest(route, route.access(), Map.of(), Map.of(), negotiation, new byte[0]))
+                .handleRequest(new ApiRequest(route, null, Map.of(), Map.of(), negotiation, new byte[0]))
                 .join();
     }
 }

@@ -3,6 +3,9 @@ package io.fairbuzz.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.rooms.EndpointSelector;
+import io.fairbuzz.server.api.rooms.RoomPlacer;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,8 +25,8 @@ class PlacementTest {
     void placesRoomsInRotationWithoutAControlLeader() {
         RoomPlacer placer = new RoomPlacer(cluster.getView(), cluster, Runnable::run);
 
-        assertThat(Stream.generate(
-                                () -> RoomIds.parseShard(placer.createRoomId(0).join()))
+        assertThat(Stream.generate(() -> RoomIds.parseShard(
+                                placer.createRoomId(0, null, null).join()))
                         .limit(8))
                 .containsExactlyInAnyOrderElementsOf(cluster.getView().getShardIds());
     }

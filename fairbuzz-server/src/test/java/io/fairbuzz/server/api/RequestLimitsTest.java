@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.server.api.calls.SchedulingShardClient;
+import io.fairbuzz.server.api.http.RequestDispatcher;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;

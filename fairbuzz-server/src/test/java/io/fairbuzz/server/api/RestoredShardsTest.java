@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.host.HostReply;
-import io.fairbuzz.server.cluster.ClusterView;
+import io.fairbuzz.server.api.calls.ShardCalls;
+import io.fairbuzz.server.api.rooms.RestoredShards;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import org.junit.jupiter.api.Test;
 
 class RestoredShardsTest {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.model.RankingEntry;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.server.api.json.RulingEncoder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

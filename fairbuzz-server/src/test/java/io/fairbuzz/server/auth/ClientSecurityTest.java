@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientSecurityTest {
@@ -142,8 +143,8 @@ class ClientSecurityTest {
         String newToken = security.issuePlayerToken("r", "ana", Duration.ofHours(1));
         assertThat(List.of(oldToken, newToken)).map(security::verifyPlayerToken).containsOnly(IDENTITY);
         assertThat(List.of(oldApiKey, newKeys.apiKeys().getFirst()))
-                .map(security::getAccess)
-                .containsOnly(Access.WRITE);
+                .map(this::getScope)
+                .containsOnly(Scope.HOST);
         SignedCertificate newCertificate = security.getCertificateSigner().signCertificate(content);
         assertThat(oldCertificate.verify(security.getCertificateSigner().getPublicKeys()))
                 .isEqualTo(content);
@@ -154,7 +155,7 @@ class ClientSecurityTest {
         assertThat(newCertificate.verify(newPublicKeys)).isEqualTo(content);
         assertThatThrownBy(() -> oldCertificate.verify(newPublicKeys)).hasMessageContaining("no trusted key");
         assertThat(List.of(oldToken, newToken)).map(security::verifyPlayerToken).containsExactly(null, IDENTITY);
-        assertThat(security.getAccess(oldApiKey)).isEqualTo(Access.PUBLIC);
+        assertThat(getScope(oldApiKey)).isEqualTo(Scope.PUBLIC);
     }
 
     @ParameterizedTest
@@ -171,7 +172,7 @@ class ClientSecurityTest {
         Files.writeString(keysFile, content);
         security.reloadFiles();
         assertThat(security.hasReloadFailure()).isTrue();
-        assertThat(security.getAccess(keys.apiKeys().getFirst())).isEqualTo(Access.WRITE);
+        assertThat(getScope(keys.apiKeys().getFirst())).isEqualTo(Scope.HOST);
         assertThatThrownBy(() -> KeyFile.read(keysFile))
                 .isInstanceOf(IOException.class)
                 .hasMessageContaining(keysFile.toString())
@@ -195,18 +196,18 @@ class ClientSecurityTest {
         String apiKey = keys.apiKeys().getFirst();
         String validText = Files.readString(keysFile);
         reloadKeys(validText.replace(apiKey + '"', "n".repeat(32) + "\","));
-        assertThat(security.getAccess(apiKey)).isEqualTo(Access.PUBLIC);
-        assertThat(security.getAccess(keys.readOnlyApiKeys().getFirst())).isEqualTo(Access.READ);
+        assertThat(getScope(apiKey)).isEqualTo(Scope.PUBLIC);
+        assertThat(getScope(keys.readOnlyApiKeys().getFirst())).isEqualTo(Scope.READ);
         assertThat(security.createReport().problems())
                 .singleElement()
                 .asString()
                 .contains("invalid JSON");
 
         reloadKeys("");
-        assertThat(security.getAccess(apiKey)).isEqualTo(Access.PUBLIC);
+        assertThat(getScope(apiKey)).isEqualTo(Scope.PUBLIC);
 
         reloadKeys(validText);
-        assertThat(security.getAccess(apiKey)).isEqualTo(Access.WRITE);
+        assertThat(getScope(apiKey)).isEqualTo(Scope.HOST);
         assertThat(security.createReport().problems()).isEmpty();
     }
 
@@ -219,8 +220,8 @@ class ClientSecurityTest {
         security.reloadFiles();
         security.reloadFiles();
 
-        assertThat(security.getAccess(apiKey)).isEqualTo(Access.PUBLIC);
-        assertThat(security.getAccess(keys.readOnlyApiKeys().getFirst())).isEqualTo(Access.READ);
+        assertThat(getScope(apiKey)).isEqualTo(Scope.PUBLIC);
+        assertThat(getScope(keys.readOnlyApiKeys().getFirst())).isEqualTo(Scope.READ);
     }
 
     @Test
@@ -238,8 +239,8 @@ class ClientSecurityTest {
                 rotatedText.replace(readOnlyKey, readOnlyKey + "\",\"" + apiKey) + ",")) {
             reloadKeys(validText);
             reloadKeys(text);
-            assertThat(security.getAccess(apiKey)).as(text).isEqualTo(Access.PUBLIC);
-            assertThat(security.getAccess(readOnlyKey)).isEqualTo(Access.READ);
+            assertThat(getScope(apiKey)).as(text).isEqualTo(Scope.PUBLIC);
+            assertThat(getScope(readOnlyKey)).isEqualTo(Scope.READ);
             assertThat(security.createReport().problems())
                     .singleElement()
                     .asString()
@@ -258,7 +259,7 @@ class ClientSecurityTest {
                 "{\"stamp_key\":\"" + keys.stampKey() + "\",\"api_keys\":[\"" + apiKey.substring(0, 9),
                 validText.replace(apiKey, ""))) {
             reloadKeys(text);
-            assertThat(security.getAccess(apiKey)).as(text).isEqualTo(Access.WRITE);
+            assertThat(getScope(apiKey)).as(text).isEqualTo(Scope.HOST);
             assertThat(security.hasReloadFailure()).isTrue();
         }
     }
@@ -312,7 +313,7 @@ class ClientSecurityTest {
                     .replace("KEPT", keptKey));
         }
         assertThat(security.hasReloadFailure()).isTrue();
-        assertThat(List.of(oldKey, keptKey)).map(security::getAccess).containsExactly(Access.PUBLIC, Access.WRITE);
+        assertThat(List.of(oldKey, keptKey)).map(this::getScope).containsExactly(Scope.PUBLIC, Scope.HOST);
     }
 
     @ParameterizedTest
@@ -370,11 +371,77 @@ class ClientSecurityTest {
         assertThat(revokingTexts).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "{'id':'a','secret':'NEW'} | scopes",
+                "{'id':'a','secret':'NEW','scopes':['public']} | scopes",
+                "{'id':'a','secret':'NEW','scopes':['admin']} | unknown scope",
+                "{'id':'a','secret':'NEW','scopes':[5]} | unknown scope",
+                "{'id':'a','secret':'NEW','scopes':['read'],'namespaces':'a'} | unknown or repeated field",
+                "{'id':'a','secret':'NEW','scopes':['read'],'namespace':''} | namespace",
+                "{'id':'a','secret':'NEW','scopes':['operate'],'namespace':'a'} | whole cluster",
+                "{'id':'NEW','secret':'a','scopes':['read']} | each id",
+                "{'id':'a','secret':'FULL','scopes':['read']} | shares",
+                "{'id':'a','secret':'NEW','scopes':['read']},{'id':'a','secret':'NEW2','scopes':['read']} | shares",
+                "null | object"
+            })
+    void refusesAnAmbiguousScopedKey(String entries, String expectedReason) throws IOException {
+        String secret = "n".repeat(32);
+        Files.writeString(
+                keysFile,
+                Files.readString(keysFile)
+                        .replace(
+                                "{",
+                                "{\"keys\":["
+                                        + entries.replace('\'', '"')
+                                                .replace("NEW", secret)
+                                                .replace("FULL", keys.apiKeys().getFirst())
+                                        + "],"));
+
+        assertThatThrownBy(() -> KeyFile.read(keysFile))
+                .hasMessageContaining(expectedReason)
+                .hasMessageNotContaining(secret);
+    }
+
+    @Test
+    void invalidFileRevokesOnlyTheScopedKeyThatItLacks() throws IOException {
+        ApiKey kept = new ApiKey("kept", "k".repeat(32), List.of(Scope.HOST), "a");
+        ApiKey deleted = new ApiKey("deleted", "d".repeat(32), List.of(Scope.HOST), null);
+        keys.addApiKey(kept).addApiKey(deleted).write(keysFile);
+        security.reloadFiles();
+        assertThat(security.findApiKey(deleted.secret())).isEqualTo(deleted);
+
+        keys.addApiKey(kept).write(keysFile);
+        reloadKeys(Files.readString(keysFile) + ",");
+
+        assertThat(security.findApiKey(kept.secret())).isEqualTo(kept);
+        assertThat(security.findApiKey(deleted.secret())).isNull();
+    }
+
+    @Test
+    void revokedSecretStaysRevokedUnderAnotherId() throws IOException {
+        ApiKey plain = keys.listApiKeys().getLast();
+        security.setRevocationSource(() -> Map.of(plain.id(), ApiKey.hashSecret(plain.secret())));
+        keys.removeApiKey(plain.id())
+                .addApiKey(new ApiKey("renamed", plain.secret(), List.of(Scope.READ), null))
+                .write(keysFile);
+        security.reloadFiles();
+
+        assertThat(security.findApiKey(plain.secret())).isNull();
+        assertThat(security.createReport().problems())
+                .singleElement()
+                .asString()
+                .startsWith("The revoked key renamed is still in");
+    }
+
     @Test
     void revokesTheKeysOfARenamedReadOnlyList() throws IOException {
         reloadKeys(Files.readString(keysFile).replace("read_only_api_keys", "_read_only_api_keys"));
-        assertThat(security.getAccess(keys.readOnlyApiKeys().getFirst())).isEqualTo(Access.PUBLIC);
-        assertThat(security.getAccess(keys.apiKeys().getFirst())).isEqualTo(Access.WRITE);
+        assertThat(getScope(keys.readOnlyApiKeys().getFirst())).isEqualTo(Scope.PUBLIC);
+        assertThat(getScope(keys.apiKeys().getFirst())).isEqualTo(Scope.HOST);
     }
 
     @Test
@@ -435,6 +502,11 @@ class ClientSecurityTest {
     private CertificateSigner createSigner(List<String> signingKeys, Boolean publishStampKey) {
         return new CertificateSigner(new KeyFile(
                 1, keys.apiKeys(), List.of(), keys.tokenKeys(), signingKeys, keys.stampKey(), publishStampKey));
+    }
+
+    private Scope getScope(String secret) {
+        ApiKey key = security.findApiKey(secret);
+        return key == null ? Scope.PUBLIC : key.isReadOnly() ? Scope.READ : Scope.HOST;
     }
 
     private void reloadKeys(String text) throws IOException {

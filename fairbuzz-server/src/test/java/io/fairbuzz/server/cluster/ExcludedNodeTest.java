@@ -3,6 +3,9 @@ package io.fairbuzz.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.protocol.cluster.ClusterJson;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.MapCache;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.config.Settings;
 import io.fairbuzz.server.replication.ReplicatedLog;

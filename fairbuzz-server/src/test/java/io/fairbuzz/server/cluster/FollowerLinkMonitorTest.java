@@ -3,6 +3,7 @@ package io.fairbuzz.server.cluster;
 import static io.fairbuzz.server.cluster.FollowerLinkMonitor.MAX_UNANSWERED_PROBE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.server.cluster.planning.PlannerFixture;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -44,7 +45,7 @@ class FollowerLinkMonitorTest {
         cluster.runningNodes.remove("n3");
         cluster.runSeconds(6);
         assertThat(cluster.getStatus().risks())
-                .contains("Node n3 is down.")
+                .contains("Node n3 is down. Start it, or drain it if it is lost.")
                 .noneMatch(risk -> risk.contains("cannot reach"));
     }
 

@@ -2,6 +2,8 @@ package io.fairbuzz.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.planning.PlannerFixture;
 import io.fairbuzz.server.config.Seed;
 import java.util.List;
 import java.util.Map;

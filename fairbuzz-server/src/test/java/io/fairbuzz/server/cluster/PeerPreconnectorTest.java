@@ -2,6 +2,7 @@ package io.fairbuzz.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.HostPort;
 import java.util.ArrayList;
 import java.util.List;

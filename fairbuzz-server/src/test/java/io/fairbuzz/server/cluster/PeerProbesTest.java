@@ -4,6 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.server.auth.SecurityReport;
+import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
+import io.fairbuzz.server.cluster.heartbeat.LoadReport;
+import io.fairbuzz.server.cluster.heartbeat.NodeCapacity;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
@@ -116,12 +120,13 @@ class PeerProbesTest {
         return createProbe(
                 mapVersion,
                 stampKeyFingerprint,
-                new LoadReport(true, Map.of(), Map.of(), null, logSyncMillis),
+                new LoadReport(true, Map.of(), Map.of(), null, logSyncMillis, false, NodeCapacity.UNKNOWN),
                 leaderless);
     }
 
     private static LoadReport createLoadReport(int lagMillis) {
-        return new LoadReport(true, Map.of(), Map.of(), new LagMeter.Sample(1, lagMillis), 1);
+        return new LoadReport(
+                true, Map.of(), Map.of(), new LagMeter.Sample(1, lagMillis), 1, false, NodeCapacity.UNKNOWN);
     }
 
     private static CompletableFuture<Heartbeat> createProbe(

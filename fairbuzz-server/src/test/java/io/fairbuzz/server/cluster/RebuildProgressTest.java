@@ -1,8 +1,14 @@
 package io.fairbuzz.server.cluster;
 
-import static io.fairbuzz.server.cluster.PlannerFixture.REBUILD_DELAY_SECONDS;
+import static io.fairbuzz.server.cluster.planning.PlannerFixture.REBUILD_DELAY_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.server.cluster.map.Assignment;
+import io.fairbuzz.server.cluster.map.ClusterMap;
+import io.fairbuzz.server.cluster.map.DowntimeTracker;
+import io.fairbuzz.server.cluster.map.Member;
+import io.fairbuzz.server.cluster.planning.PlannerFixture;
+import io.fairbuzz.server.cluster.planning.ReplicaPlacer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -2,7 +2,7 @@ package io.fairbuzz.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.memory.ConnectionBudget;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -19,7 +19,7 @@ class AnonymousInputMeterTest {
     @Test
     void closesTheOldestAnonymousConnectionWithALargeHead() {
         EmbeddedChannel host = receiveBytes(60_000);
-        host.pipeline().fireUserEventTriggered(Access.WRITE);
+        host.pipeline().fireUserEventTriggered(KeyFile.generate().listApiKeys().getFirst());
         List<EmbeddedChannel> channels =
                 List.of(host, receiveBytes(1_000), receiveBytes(60_000), receiveBytes(9_000), receiveBytes(60_000));
         channels.forEach(EmbeddedChannel::runPendingTasks);

@@ -39,6 +39,20 @@ class ConnectionAdmissionTest extends SocketServerFixture {
     }
 
     @Test
+    void congestedPortPacesItsConnections() throws Exception {
+        long startMicros = GatewayEventLoop.getNowMicros();
+        loop.getAdmission().recordCongestion(startMicros + 60_000_000);
+        for (int index = 0; index < 30; index++) {
+            connectClient();
+        }
+
+        joinPlayer();
+
+        assertThat(GatewayEventLoop.getNowMicros() - startMicros).isGreaterThanOrEqualTo(300_000);
+        assertThat(loop.getAdmission().pacedConnections.count()).isEqualTo(31);
+    }
+
+    @Test
     void fullPortDropsStandbysBeforeSpectators() throws Exception {
         RawWebSocket olderStandby = completeJoins(STANDBY_JOIN, 1);
         RawWebSocket newerStandby = completeJoins(STANDBY_JOIN, 1);

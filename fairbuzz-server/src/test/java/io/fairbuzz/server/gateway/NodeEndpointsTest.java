@@ -3,8 +3,8 @@ package io.fairbuzz.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.RoomIds;
-import io.fairbuzz.server.cluster.Member;
 import io.fairbuzz.server.cluster.StaticCluster;
+import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.HostPort;
 import java.util.List;
 import java.util.Random;
@@ -55,6 +55,19 @@ class NodeEndpointsTest {
         assertThat(collectFirstStandbyUrls(new NodeEndpoints(cluster.getView(), "n9", true)))
                 .hasSize(19)
                 .doesNotContain(endpoints.findUrl("n9"));
+    }
+
+    @Test
+    void everyCutOffNodeRedirectsToTheSameEndpoints() {
+        addMembers(20);
+        cluster.addShard(0, List.of("n1", "n2", "n3"));
+
+        for (int number = 4; number <= 20; number++) {
+            assertThat(new NodeEndpoints(cluster.getView(), "n" + number, true).listOtherReplicaUrls(ROOM_ID))
+                    .containsExactlyInAnyOrder(
+                            endpoints.findUrl("n1"), endpoints.findUrl("n2"), endpoints.findUrl("n3"));
+        }
+        assertThat(endpoints.listOtherReplicaUrls(ROOM_ID)).hasSize(2).doesNotContain(endpoints.findUrl("n1"));
     }
 
     @Test

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.protocol.player.ClientMessage;
 import io.fairbuzz.protocol.player.ServerMessage;
-import io.fairbuzz.server.auth.Access;
+import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.ChannelHandlerContext;
@@ -119,7 +119,8 @@ abstract class SocketServerFixture {
             @Override
             protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
                 if (request.headers().contains("Authorization")) {
-                    pipeline.fireUserEventTriggered(Access.READ);
+                    pipeline.fireUserEventTriggered(
+                            KeyFile.generate().listApiKeys().getFirst());
                 }
                 context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT));
             }

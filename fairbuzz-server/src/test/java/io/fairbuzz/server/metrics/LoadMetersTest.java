@@ -28,6 +28,17 @@ class LoadMetersTest {
     }
 
     @Test
+    void keepsTheLagOfABurstAfterItsStragglers() {
+        recordDelays(Stage.SOCKET, 400, 200);
+        lagMeter.measureLag(4_000);
+        recordDelays(Stage.SOCKET, 20, 5);
+        assertThat(lagMeter.measureLag(8_000)).isEqualTo(new LagMeter.Sample(1, 200));
+
+        recordDelays(Stage.SOCKET, 20, 5);
+        assertThat(lagMeter.measureLag(65_000)).isEqualTo(new LagMeter.Sample(2, 5));
+    }
+
+    @Test
     void ignoresAFewAnswers() {
         recordDelays(Stage.SOCKET, 7, 500);
 

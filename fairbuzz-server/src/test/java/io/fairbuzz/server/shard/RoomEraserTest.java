@@ -2,8 +2,8 @@ package io.fairbuzz.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fairbuzz.server.cluster.ClusterView;
 import io.fairbuzz.server.cluster.StaticCluster;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;

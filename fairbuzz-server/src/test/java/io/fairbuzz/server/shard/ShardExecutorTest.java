@@ -77,6 +77,21 @@ class ShardExecutorTest {
     }
 
     @Test
+    void taskAfterDelayedOnesEndsNoDeferral() {
+        startExecutor(() -> Long.MAX_VALUE);
+        executor.executeWithin(() -> events.add("deferred"), HOUR_MICROS);
+        executor.executeAfterDelayed(() -> events.add("periodic"));
+        for (int index = 0; index < 3; index++) {
+            CompletableFuture.runAsync(() -> {}, executor::executePacketTask).join();
+        }
+        assertThat(events).isEmpty();
+
+        CompletableFuture.runAsync(() -> {}, executor).join();
+
+        assertThat(events).containsExactly("deferred", "periodic");
+    }
+
+    @Test
     void delayedTasksRunByThemselves() {
         startExecutor(() -> Long.MAX_VALUE);
         assertThat(findRunningThread(task -> executor.executeWithin(task, 300_000))

@@ -1,0 +1,4 @@
+package io.fairbuzz.protocol.show;
+
+/** The response of {@code POST /v1/shows}. */
+public record CreatedShow(String showId) {}

@@ -1,0 +1,2 @@
+/** The routes of the HTTP interface, which HostApi assembles. */
+package io.fairbuzz.server.api;

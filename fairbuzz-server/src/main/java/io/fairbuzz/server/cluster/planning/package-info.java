@@ -1,0 +1,2 @@
+/** The control leader's decisions, without I/O: the placement of replicas, leaders, rooms and players. */
+package io.fairbuzz.server.cluster.planning;

@@ -1,0 +1,2 @@
+/** The interfaces of a replicated log. The subpackages implement them with SOFAJRaft. */
+package io.fairbuzz.server.replication;

@@ -1,0 +1,49 @@
+/** Values of `data-text-size` in player.css, largest first. */
+const TEXT_SIZES = ['large', 'medium', 'small'];
+/** Values of `--scale` in player.css. Nobody can scroll a projector. */
+const SPECTATOR_SCALES = [1, 0.92, 0.85, 0.78, 0.7, 0.6, 0.5, 0.4];
+
+export function isSpectatorScreen() {
+  return document.documentElement.classList.contains('spectator');
+}
+
+/** Keeps the page fitted. A player's page is fitted again only after a rotation, so that no control moves. */
+export function watchViewport() {
+  const refitScreen = () => isSpectatorScreen() && fitToViewport();
+  addEventListener('resize', refitScreen);
+  matchMedia('(orientation: landscape)').addEventListener('change', fitToViewport);
+  visualViewport?.addEventListener('resize', updateScrollability);
+  new ResizeObserver(updateScrollability).observe(document.body);
+  new MutationObserver(refitScreen).observe(document.body, { childList: true, subtree: true });
+}
+
+/** Selects the largest text size at which the page needs no scrolling, or else the smallest. */
+export function fitToViewport() {
+  if (isSpectatorScreen()) {
+    document.body.dataset.textSize = TEXT_SIZES[0];
+    applyFirstFitting(SPECTATOR_SCALES, (scale) => document.documentElement.style.setProperty('--scale', `${scale}`));
+  } else {
+    applyFirstFitting(TEXT_SIZES, (textSize) => (document.body.dataset.textSize = textSize));
+  }
+  updateScrollability();
+}
+
+/**
+ * @template T
+ * @param {T[]} values
+ * @param {(value: T) => void} applyValue
+ */
+function applyFirstFitting(values, applyValue) {
+  for (const value of values) {
+    applyValue(value);
+    if (document.body.offsetHeight <= innerHeight + 1) break;
+  }
+}
+
+/** A touch on the buzzer may start a scroll only if the page overflows or is zoomed in. */
+function updateScrollability() {
+  document.body.classList.toggle(
+    'scrollable',
+    document.body.offsetHeight > (visualViewport?.height ?? innerHeight) + 1,
+  );
+}
