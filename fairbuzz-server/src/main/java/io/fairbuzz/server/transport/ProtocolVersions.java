@@ -10,7 +10,7 @@ import java.util.OptionalInt;
 public record ProtocolVersions(int min, int max) {
     /** Release 0.N.0 introduced version N. */
     public static final ProtocolVersions SUPPORTED =
-            new ProtocolVersions(NodeProtocol.VERSION_4, NodeProtocol.VERSION_5);
+            new ProtocolVersions(NodeProtocol.VERSION_4, NodeProtocol.VERSION_6);
 
     /** Returns the highest version in both ranges. */
     OptionalInt negotiateVersion(ProtocolVersions other) {
