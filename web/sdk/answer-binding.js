@@ -15,6 +15,9 @@ const MAX_TAP_DURATION_MS = 500;
 /** A touch that begins within this time of a scroll event may only have stopped the scroll. */
 const SCROLL_SETTLE_MS = 100;
 
+/** A scroll also ends after this many frames without a scroll event, because `scrollend` does not follow every one. */
+const SCROLL_SETTLE_FRAME_COUNT = 10;
+
 /** The `pointerdown` and `touchstart` of one touch have timestamps within this time. */
 const MAX_EVENT_SKEW_MS = 50;
 
@@ -41,6 +44,9 @@ export function bindElement(element, keys, beginPress) {
   const allowsScroll = () => getComputedStyle(element).touchAction !== 'none';
   let pointerDownTimeStamp = -Infinity;
   let scrollTimeStamp = -Infinity;
+  /** Positive until the scroll ends. Scroll events come only with frames, so their age does not show that. */
+  let remainingScrollFrameCount = 0;
+  let scrollFrameId = 0;
 
   /** @param {PointerEvent} event */
   function handlePointerDown(event) {
@@ -48,7 +54,8 @@ export function bindElement(element, keys, beginPress) {
     // On macOS, Control with the primary button opens the context menu.
     if (event.button !== 0 || event.ctrlKey || !isEnabled() || isRepeatedPress(event)) return;
     const canScroll = event.pointerType !== 'mouse' && allowsScroll();
-    const hasScrolled = () => event.timeStamp - scrollTimeStamp < SCROLL_SETTLE_MS;
+    const wasScrolling = remainingScrollFrameCount > 0;
+    const hasScrolled = () => wasScrolling || event.timeStamp - scrollTimeStamp < SCROLL_SETTLE_MS;
     if (canScroll) trackTouch(element, event, beginPress, hasScrolled);
     else beginPress(getInputTimeMs(event))?.commit();
   }
@@ -80,6 +87,14 @@ export function bindElement(element, keys, beginPress) {
   /** @param {Event} event */
   function recordScroll(event) {
     scrollTimeStamp = event.timeStamp;
+    countDownScrollFrames(event.type === 'scroll' ? SCROLL_SETTLE_FRAME_COUNT : 0);
+  }
+
+  /** @param {number} frameCount */
+  function countDownScrollFrames(frameCount) {
+    remainingScrollFrameCount = frameCount;
+    cancelAnimationFrame(scrollFrameId);
+    if (frameCount > 0) scrollFrameId = requestAnimationFrame(() => countDownScrollFrames(frameCount - 1));
   }
 
   /** An element can be bound before its insertion, or move later. Adding a listener again has no effect. */
@@ -90,7 +105,9 @@ export function bindElement(element, keys, beginPress) {
     ownerDocument.addEventListener('keydown', handleKey, options);
     ownerDocument.addEventListener('keyup', handleKey, options);
     ownerDocument.addEventListener('pointerdown', observeAncestors, { ...options, capture: true });
-    for (const ancestor of listScrollAncestors(element)) ancestor.addEventListener('scroll', recordScroll, options);
+    for (const ancestor of listScrollAncestors(element)) {
+      for (const type of ['scroll', 'scrollend']) ancestor.addEventListener(type, recordScroll, options);
+    }
   }
 
   target.addEventListener('pointerdown', handlePointerDown, options);

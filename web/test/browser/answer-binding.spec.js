@@ -189,3 +189,27 @@ for (const { scroller, isAncestor } of [
     else expect(await player.waitForFrame('answer')).toMatchObject({ choice: 'b' });
   });
 }
+
+for (const { name, settleScroll, isAnswer } of [
+  { name: 'while no frame is drawn does not answer', settleScroll: '', isAnswer: false },
+  { name: 'after scrollend answers', settleScroll: "document.dispatchEvent(new Event('scrollend'))", isAnswer: true },
+  {
+    name: 'after frames without a scroll event answers',
+    settleScroll: 'for (let count = 0; count < 20; count++) await new Promise(requestAnimationFrame)',
+    isAnswer: true,
+  },
+]) {
+  test(`a touch without a click, 200 ms after a scroll event, ${name}`, async ({ page }) => {
+    const player = await openPlayer(page);
+    await player.showPrompt();
+    await page.evaluate(`(async () => {
+      document.dispatchEvent(new Event('scroll'));
+      ${settleScroll};
+      for (const endMs = performance.now() + 200; performance.now() < endMs; ); // Blocks all frames.
+      for (const type of ['pointerdown', 'pointerup'])
+        document.querySelector('#choice').dispatchEvent(new PointerEvent(type, { pointerType: 'touch', bubbles: true }));
+    })()`);
+    if (isAnswer) expect(await player.waitForFrame('answer')).toMatchObject({ choice: 'a' });
+    else await player.expectNoAnswer();
+  });
+}
