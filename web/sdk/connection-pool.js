@@ -375,6 +375,7 @@ export class ConnectionPool {
    */
   #handleWelcome(connection, welcome) {
     this.#endpoints.setAnnouncedUrls(welcome, connection.dialedUrl);
+    this.#endpoints.setSeatRefused(false);
     this.#isRecovering = false;
     this.#preferredUntilMs = this.#nextDialAtMs = -Infinity;
     this.#balancerTimeoutMs = connection.joinDurationMs + JOIN_MARGIN_MS;
@@ -415,6 +416,9 @@ export class ConnectionPool {
     }
     this.#connections = this.#connections.filter((other) => other !== connection);
     if (!connection.isOpen) this.#handleFailedHandshake(connection.endpoint);
+    if (reason === 'overloaded' && !this.#connections.some(({ isWelcomed }) => isWelcomed)) {
+      this.#endpoints.setSeatRefused(true);
+    }
     // Only its token can make a join too large.
     const isRefused = code === CLOSE_CODE_UNAUTHORIZED || (code === CLOSE_CODE_TOO_LARGE && !connection.isWelcomed);
     const isRemoval = REMOVAL_REASONS.includes(reason);

@@ -3,6 +3,8 @@
 /** Multiplied by the endpoint count, so that a longer list does not raise the session's dial rate. */
 const INITIAL_BACKOFF_MS = 100;
 const MAX_BACKOFF_MS = 2000;
+/** The handshakes of clients without a seat must leave room for those of seated players. */
+const MAX_UNSEATED_BACKOFF_MS = 20_000;
 /** A load balancer passes some standby attempts to the main connection's node. */
 const BALANCER_STANDBY_ATTEMPT_COUNT = 3;
 
@@ -16,6 +18,7 @@ export class EndpointList {
   #urls;
   /** Whether the latest welcome came through an origin that it does not announce, so that those may be unreachable. */
   #isBehindProxy = false;
+  #isSeatRefused = false;
   /** @type {Map<string, {durationMs: number, endMs: number}>} */
   #backoffs = new Map();
 
@@ -109,6 +112,15 @@ export class EndpointList {
     this.#backoffs.clear();
   }
 
+  /**
+   * While `isRefused`, backoffs grow longer. Those end with the refusal.
+   * @param {boolean} isRefused
+   */
+  setSeatRefused(isRefused) {
+    if (this.#isSeatRefused && !isRefused) this.clearBackoffs();
+    this.#isSeatRefused = isRefused;
+  }
+
   /** @param {string} url */
   getBackoffEndMs(url) {
     return this.#backoffs.get(url)?.endMs ?? -Infinity;
@@ -123,7 +135,8 @@ export class EndpointList {
     const nowMs = performance.now();
     const previous = this.#backoffs.get(url);
     const isRetry = previous && nowMs < previous.endMs + MAX_BACKOFF_MS;
-    const durationMs = Math.min(MAX_BACKOFF_MS, isRetry ? 2 * previous.durationMs : INITIAL_BACKOFF_MS * this.size);
+    const maxDurationMs = this.#isSeatRefused ? MAX_UNSEATED_BACKOFF_MS : MAX_BACKOFF_MS;
+    const durationMs = Math.min(maxDurationMs, isRetry ? 2 * previous.durationMs : INITIAL_BACKOFF_MS * this.size);
     this.#backoffs.set(url, { durationMs, endMs: nowMs + durationMs * jitter });
     this.moveToEnd(url);
   }

@@ -93,7 +93,7 @@ class ScenarioRunner {
       case 'move':
         return socket.deliver({ type: 'move', endpoints: parseEndpoints(args[0]) });
       case 'close':
-        return socket.closeFromServer(Number(args[0]));
+        return socket.closeFromServer(Number(args[0]), args[1]);
       case 'prompt':
         socket.deliverPrompt({ answer_window_ms: 120_000 });
         return this.browser.renderFrame();

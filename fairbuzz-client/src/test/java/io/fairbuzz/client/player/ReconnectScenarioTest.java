@@ -107,7 +107,8 @@ class ReconnectScenarioTest {
             case "move" ->
                 listener.onMessage(
                         new ServerMessage.Move(List.of(arguments.get(0).split(","))));
-            case "close" -> listener.onClose(Integer.parseInt(arguments.get(0)));
+            case "close" ->
+                listener.onClose(Integer.parseInt(arguments.get(0)), arguments.size() > 1 ? arguments.get(1) : "");
             case "prompt" -> listener.onMessage(new ServerMessage.Prompt(1, "stamp", "1", 120_000, 0, true));
             case "receipt" -> listener.onMessage(new ServerMessage.Receipt(1, 0));
             case "ruling" -> connection.receiveRuling(1);

@@ -210,7 +210,7 @@ final class PlayerRecorder implements LinkObserver {
     @Override
     public void onServerClose(int closeCode, String reason) {
         if (player.welcomeReadAt == 0
-                && reason.equals("overloaded")
+                && reason.equals(CloseCodes.OVERLOADED_REASON)
                 && ++player.seatRefusalCount == MAX_AWAITED_SEAT_REFUSAL_COUNT) {
             loop.joinNextPlayer();
         }

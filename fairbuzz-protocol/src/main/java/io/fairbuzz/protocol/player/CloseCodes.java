@@ -30,6 +30,9 @@ public final class CloseCodes {
     /** The reason with {@link #TRY_NEXT_ENDPOINT} from a node that takes no standby now, or has dropped this one. */
     public static final String NO_STANDBY_REASON = "no_standby";
 
+    /** The reason with {@link #TRY_NEXT_ENDPOINT} for a client without a seat, which no question awaits. */
+    public static final String OVERLOADED_REASON = "overloaded";
+
     /** Another session of the player joined. The client must not reconnect. */
     public static final int REPLACED = 4003;
 

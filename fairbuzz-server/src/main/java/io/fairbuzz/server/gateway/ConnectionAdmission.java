@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * hosts. At either limit, a join replaces the newest connection of the lowest {@link ConnectionRole} below its own. Without
  * one, a player may use a reserve up to 98%, in which the primary admits only those who have a seat.
  *
- * <p>Any other connection is evictable: above 99%, each new connection closes a standby, or else the oldest evictable one. So a
+ * <p>Any other connection is evictable: above 99%, each new connection closes a standby, or else one of the {@link EvictableConnections}. So a
  * full node still serves health checks and hosts, and can tell further players to try their next endpoint. Thread-safe.
  */
 final class ConnectionAdmission {
@@ -40,8 +40,8 @@ final class ConnectionAdmission {
     private final AtomicInteger connectionCount = new AtomicInteger();
     private final AtomicInteger playerCount = new AtomicInteger();
 
-    /** Oldest first. Guarded by {@code this}. */
-    private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
+    /** Guarded by {@code this}. */
+    private final EvictableConnections evictableChannels = new EvictableConnections();
 
     // The protected connections, which excludes those that are closing. Guarded by this.
     private final Set<PlayerChannel> players = new HashSet<>();
@@ -111,12 +111,12 @@ final class ConnectionAdmission {
 
     /** Called once an admitted {@code channel} has its event loop, without which it cannot be closed. */
     synchronized void addEvictable(Channel channel) {
-        evictableChannels.add(channel);
+        evictableChannels.addAccepted(channel, GatewayEventLoop.getNowMicros());
     }
 
     /** Called when {@code channel} has shown an API key. */
     synchronized void registerHost(Channel channel) {
-        if (getProtectedCount() < maxProtectedCount && evictableChannels.remove(channel)) {
+        if (getProtectedCount() < maxProtectedCount && evictableChannels.removeChannel(channel)) {
             hosts.add(channel);
             updateOccupancy();
             channel.closeFuture().addListener(_ -> removeHost(channel));
@@ -146,7 +146,7 @@ final class ConnectionAdmission {
             rejections.increment();
             return false;
         }
-        evictableChannels.remove(joining.channel);
+        evictableChannels.removeChannel(joining.channel);
         if (role == ConnectionRole.STANDBY) {
             standbys.add(joining);
         } else {
@@ -172,7 +172,7 @@ final class ConnectionAdmission {
         hosts.remove(closing.channel);
         updateOccupancy();
         if (closing.channel.isOpen()) {
-            evictableChannels.add(closing.channel);
+            evictableChannels.addClosing(closing.channel);
         }
     }
 
@@ -275,14 +275,18 @@ final class ConnectionAdmission {
             updateOccupancy();
             return standby;
         }
-        if (evictableChannels.isEmpty()) {
-            return null;
+        Channel expired = evictableChannels.pollExpired(GatewayEventLoop.getNowMicros());
+        if (expired != null) {
+            return expired;
         }
-        recordRefusal(); // It may be a player's handshake.
-        return evictableChannels.removeFirst();
+        Channel handshake = evictableChannels.pollHandshake();
+        if (handshake != null) {
+            recordRefusal(); // It may be a seated player's.
+        }
+        return handshake;
     }
 
     private synchronized void removeEvictable(Channel channel) {
-        evictableChannels.remove(channel);
+        evictableChannels.removeChannel(channel);
     }
 }
