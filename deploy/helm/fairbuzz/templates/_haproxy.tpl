@@ -35,8 +35,11 @@ frontend fairbuzz
     monitor-uri /router-healthz
     http-request del-header Cookie
     http-error status 503 content-type application/problem+json hdr Retry-After 1 hdr Access-Control-Allow-Origin * string '{"type":"about:blank","title":"Service Unavailable","status":503,"code":"unavailable","detail":"the proxy reached no node; the request is safe to retry"}'
+    http-error status 502 content-type application/problem+json hdr Retry-After 1 hdr Access-Control-Allow-Origin * string '{"type":"about:blank","title":"Service Unavailable","status":503,"code":"unavailable","detail":"the node did not respond; the request may have taken effect, and is safe to retry"}'
+    http-error status 504 content-type application/problem+json hdr Retry-After 1 hdr Access-Control-Allow-Origin * string '{"type":"about:blank","title":"Service Unavailable","status":503,"code":"unavailable","detail":"the node did not respond; the request may have taken effect, and is safe to retry"}'
+    http-after-response set-status 503 if { status 502 504 }
     use_backend players if { path /v1/play } { nbsrv(players) gt 0 }
-    use_backend hosts if { nbsrv(hosts) gt 0 }
+    use_backend hosts if !{ path /v1/play } { nbsrv(hosts) gt 0 }
     default_backend running_nodes
 
 backend players
@@ -53,6 +56,7 @@ backend hosts
 
 backend running_nodes
     option httpchk GET /healthz
+    use-server %[url_param(node)] if { url_param(node) -m found }
     {{- include "fairbuzz.haproxyServers" . }}
 {{ end -}}
 

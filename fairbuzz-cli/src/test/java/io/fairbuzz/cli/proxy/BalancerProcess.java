@@ -41,10 +41,15 @@ public final class BalancerProcess implements AutoCloseable {
 
     public static BalancerProcess startNginx(Path directory, int port, List<String> nodeAddresses)
             throws IOException, InterruptedException {
+        return startNginx(directory, port, nodeAddresses, UnaryOperator.identity());
+    }
+
+    static BalancerProcess startNginx(Path directory, int port, List<String> nodeAddresses, UnaryOperator<String> edit)
+            throws IOException, InterruptedException {
         String nodeIds = IntStream.rangeClosed(1, nodeAddresses.size())
                 .mapToObj(number -> "n" + number)
                 .collect(Collectors.joining("|"));
-        String site = readConfig("nginx.conf", nodeAddresses)
+        String site = edit.apply(readConfig("nginx.conf", nodeAddresses))
                 .replace("n1|n2|n3", nodeIds)
                 .replace("443 ssl", "127.0.0.1:" + port)
                 .replaceAll("ssl_certificate.*", "");

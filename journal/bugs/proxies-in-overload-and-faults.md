@@ -1,0 +1,12 @@
+# The shipped proxy configurations failed hosts and cut players
+
+Model testers and a model's review found the first three. The fourth was found while tracing one failure of the Helm chart's check.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Behind nginx, hosts got 503 while joins were overloaded | Players' and hosts' probes shared their failure counts | Each kind of probe has its own upstream |
+| Behind nginx, `status` failed while nodes awaited `confirm-disk` | The last probe was `/readyz` | It is `/healthz`, as with HAProxy |
+| HAProxy cut, at a later drain, the players who had joined in an overload | They fell back to the hosts' backend, which has `on-marked-down` | They fall back to `running_nodes` |
+| HAProxy answered with an HTML page and status 502 if a node died during the first request of a connection | Only 503 had a problem document | 502 and 504 become that 503, as with nginx |
+
+**Test.** `BalancerConfigIT` runs both proxies before mock nodes. Each of its four cases fails with the earlier configurations.
