@@ -1,5 +1,6 @@
 #!/usr/bin/env -S node --experimental-websocket
 // Generates a Java and a TypeScript client from docs/openapi.yaml, and checks that both parse a real node's replies.
+// With --build-only, it only builds them, which downloads their dependencies.
 import { execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import fs from 'node:fs';
@@ -79,6 +80,10 @@ async function createRoom(url, apiKey) {
 }
 
 const hostCommands = await buildHosts();
+if (process.argv.includes('--build-only')) {
+  fs.rmSync(directory, { recursive: true });
+  process.exit();
+}
 const options = [
   '--nodes',
   '1',
