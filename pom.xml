@@ -5,7 +5,7 @@
 
   <groupId>io.fairbuzz</groupId>
   <artifactId>fairbuzz-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Fairbuzz</name>
   <description>A replicated service that ranks buzzer answers by reaction time.</description>

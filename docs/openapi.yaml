@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Fairbuzz host API
-  version: 0.5.0
+  version: 0.6.0
   description: >-
     Every node serves every route, and a write returns once it is durable. A request body is one JSON object of at most
     1 MiB. An unknown field gets 400, and null or an empty list in an optional field means absent, except that an empty
@@ -608,7 +608,7 @@ paths:
     post:
       operationId: createShow
       summary: Create a show of existing rooms, or a huge game
-      description: A show ranks its rooms together. shows.md introduces it. Fails with upgrade_incomplete until every node runs 0.5.0 or later.
+      description: A show ranks its rooms together. shows.md introduces it. Fails with upgrade_incomplete until every node runs 0.6.0 or later.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ShowRequest"}}}
@@ -1273,7 +1273,7 @@ components:
       items: {type: string}
     CloseReason: {type: string, description: "all_responded, deadline, players_away, time_limit, voided, closed_by_host or unconfirmed. A later release may add values."}
     MaxPossibleGain: {type: integer, format: int64, description: "The most by which the winner can have understated their reaction time. Absent if there is no bound, or no margin_ms."}
-    Margin: {type: integer, format: int64, description: "From the winner to the next correct answer, or to the longest awaited reaction. Absent without a winner, and in a ruling before release 0.5.0."}
+    Margin: {type: integer, format: int64, description: "From the winner to the next correct answer, or to the longest awaited reaction. Absent without a winner, and in a ruling before release 0.6.0."}
     MissingCount: {type: integer, description: The players whom the ruling stopped awaiting. Absent unless every node ran 0.5.0 or later then.}
     AwaitedPlayerList:
       type: object
@@ -1476,7 +1476,7 @@ components:
         allowance_ms: {type: integer}
         pause_ms: {type: integer}
         reconnected: {type: boolean}
-        failover: {type: boolean, description: "Whether disturbances has primary_changed or stream_lost, or release 0.4.0 saw any disturbance."}
+        failover: {type: boolean, description: "Whether disturbances has primary_changed or stream_lost, or any disturbance was seen before every node ran 0.6.0."}
         disturbances: {$ref: "#/components/schemas/Disturbances"}
         flags: {$ref: "#/components/schemas/Flags"}
     CloseEvidence:
@@ -1489,7 +1489,7 @@ components:
         silent_count: {type: integer}
         missing_count: {$ref: "#/components/schemas/MissingCount"}
         collection_limit_us: {type: integer, format: int64, description: "In buzzer mode, the longest reaction that was awaited."}
-        failover: {type: boolean, description: "Whether disturbances has primary_changed or stream_lost, or release 0.4.0 saw any disturbance."}
+        failover: {type: boolean, description: "Whether disturbances has primary_changed or stream_lost, or any disturbance was seen before every node ran 0.6.0."}
         disturbances: {$ref: "#/components/schemas/Disturbances"}
     RoomSummary:
       type: object
@@ -1766,11 +1766,11 @@ components:
         unconfirmed_nodes: {type: array, items: {type: string}, description: "These may accept the key until they reach the control group."}
     Actor:
       type: string
-      description: The ID of the API key that judged, closed or deleted. Absent if the service acted by itself, and before release 0.5.0.
+      description: The ID of the API key that judged, closed or deleted. Absent if the service acted by itself, and before release 0.6.0.
     EventTime:
       type: string
       format: date-time
-      description: By the clock of the room's primary, so it can fall after a failover. Absent before release 0.5.0.
+      description: By the clock of the room's primary, so it can fall after a failover. Absent before release 0.6.0.
     SignedCertificate:
       type: object
       properties:

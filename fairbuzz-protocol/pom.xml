@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.fairbuzz</groupId>
     <artifactId>fairbuzz-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>fairbuzz-protocol</artifactId>
 

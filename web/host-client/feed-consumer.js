@@ -134,7 +134,7 @@ class FeedConsumer {
     }
     if (page.events.length > 0) {
       if (this.#options.archived && page.archived_position === undefined) {
-        throw new Error('a node of release 0.4.0 or earlier ignores archived: true; upgrade the cluster');
+        throw new Error('a node of release 0.5.0 or earlier ignores archived: true; upgrade the cluster');
       }
       await this.#deliverPage(partition, { ...page, previousCursor: position.savedCursor }, signal);
       position.savedCursor = page.cursor;
