@@ -11,7 +11,7 @@ import io.fairbuzz.core.model.Scoring;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** A seeded quiz with the features of release 0.5.0, in a room, a show of rooms or a huge game. */
+/** A seeded quiz with the features of release 0.6.0, in a room, a show of rooms or a huge game. */
 final class QuizWorkload {
     private static final int QUESTION_COUNT = 8;
     private static final List<String> PLAYER_IDS = List.of("ana", "ben", "cy", "di", "ed");

@@ -4,15 +4,18 @@ import io.fairbuzz.core.archive.RoomClaim;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.core.host.RevealTime;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 
-/** Seeded host requests, player inputs and faults for the core of release 0.5.0. Held commits make it pipeline its records. */
+/** Seeded host requests, player inputs and faults for the core of release 0.6.0. Held commits make it pipeline its records. */
 final class RandomWorkload {
     private static final int STEP_COUNT = 500;
     /** Exceeds one page of results. */
@@ -37,7 +40,7 @@ final class RandomWorkload {
 
     void runSteps() {
         for (int step = 0; step < STEP_COUNT; step++) {
-            shard.protocolVersion = seed % 3 == 0 && step < STEP_COUNT / 3 ? 4 : 5;
+            shard.protocolVersion = seed % 3 == 0 && step < STEP_COUNT / 3 ? 5 : 6;
             if (step == 0) {
                 for (int index = 0; seed % 16 == 1 && index < LARGE_ROOM_PLAYER_COUNT; index++) {
                     joinPlayer("player" + index);
@@ -57,7 +60,7 @@ final class RandomWorkload {
         if (action < 20 && !shard.commitsHeld && (room == null || room.isClosed())) {
             createRoom();
         } else if (action < 30) {
-            submitCommand(createCommand(lastQuestion).withActor(shard.protocolVersion >= 5 ? "key" : null));
+            submitCommand(createCommand(lastQuestion).withActor(shard.protocolVersion >= 6 ? "key" : null));
         } else if (action < 42) {
             openQuestion(lastQuestion + 1);
         } else if (action < 54) {
@@ -136,26 +139,33 @@ final class RandomWorkload {
             case 13 -> new HostRequest.AnnounceMedia(List.of(roomId), List.of("https://cdn.test/" + playerId));
             case 14 -> random.nextBoolean() ? new HostRequest.CloseRoom(roomId) : new HostRequest.DeleteRoom(roomId);
             case 15 -> new HostRequest.Judge(roomId, question, null, "reason");
+            case 16, 17, 18 -> new HostRequest.CloseQuestion(roomId, Math.max(1, lastQuestion));
             default -> new HostRequest.Judge(roomId, question, playerId, "reason");
         };
     }
 
-    /** Most players answer: on time, with an understated reaction, or after the ruling. */
+    /** Most players answer: on time, with an understated or overstated reaction, or after the ruling. */
     private void openQuestion(int question) {
-        shard.submitRequest(new HostRequest.OpenQuestion(
-                roomIds.getLast(),
-                question,
-                new QuestionSettings(
-                        "1",
-                        100_000L * random.nextInt(3, 20),
-                        20_000,
-                        random.nextBoolean() ? List.of("a") : null,
-                        random.nextBoolean()
-                                ? new QuestionSettings.CloseAfter(random.nextInt(1, 3), 50_000L * random.nextInt(2))
-                                : null,
-                        random.nextInt(5) == 0 ? List.of("ana") : List.of(),
-                        random.nextInt(5) == 0 ? PLAYER_IDS.subList(1, 4) : null,
-                        "00")));
+        var settings = new QuestionSettings(
+                "1",
+                100_000L * random.nextInt(3, 20),
+                20_000,
+                random.nextBoolean() ? List.of("a") : null,
+                random.nextBoolean()
+                        ? new QuestionSettings.CloseAfter(random.nextInt(1, 3), 50_000L * random.nextInt(2))
+                        : null,
+                random.nextInt(5) == 0 ? List.of("ana") : List.of(),
+                random.nextInt(5) == 0 ? PLAYER_IDS.subList(1, 4) : null,
+                "00");
+        List<QuestionId> questions = List.of(new QuestionId(roomIds.getLast(), question));
+        if (random.nextInt(3) == 0
+                && shard.submitRequest(new HostRequest.PrepareOpenings(questions, settings)).getNow(null)
+                        instanceof HostReply.OpeningsPrepared prepared) {
+            var reveal = new RevealTime(prepared.clockId(), prepared.reading() + 200_000L * random.nextInt(5));
+            shard.submitRequest(new HostRequest.OpenQuestions(questions, settings, Map.of(), reveal));
+        } else {
+            shard.submitRequest(new HostRequest.OpenQuestion(roomIds.getLast(), question, settings));
+        }
         for (TestConnection connection : connections) {
             var prompt = connection.prompt;
             if (prompt != null && prompt.question() == question && random.nextInt(8) > 0) {
@@ -164,11 +174,16 @@ final class RandomWorkload {
                 int delayMillis = selectRecent(DELAYS_MILLIS, DELAYS_MILLIS.size());
                 // A timely pong would disprove the reaction time, so the answer could not be a late winner.
                 connection.pongDelayMillis = delayMillis > 1_000 ? delayMillis : 0;
+                // Between the rounding tolerances of protocol versions 5 and 6.
+                long reportedMicros = reactionMillis * 1000 + (random.nextInt(4) == 0 ? 27_000 : 0);
                 shard.runAfter(
                         reactionMillis + delayMillis,
                         () -> connection.session.onAnswer(
-                                question, prompt.stamp(), reactionMillis * 1000, choice, shard.now, shard.now));
+                                question, prompt.stamp(), reportedMicros, choice, shard.now, shard.now));
             }
+        }
+        if (random.nextInt(8) == 0) {
+            shard.submitRequest(new HostRequest.CloseQuestion(roomIds.getLast(), question));
         }
     }
 

@@ -131,6 +131,42 @@ async function playGame() {
   return [...routes, `${room}/questions/4`, `${room}/questions/5/outcome`, `${room}/players?limit=1`];
 }
 
+/** Returns the routes of a bulk opening with withheld rulings. The host closes one room's question, and deletes another room. */
+async function playBulkOpening() {
+  const rooms = [await createRoom(), await createRoom(), await createRoom()];
+  const players = await Promise.all(
+    rooms.map(async (room) => {
+      const { tokens } = JSON.parse(await callApi('POST', `${room}/tokens`, { player_ids: ['ann'] }));
+      return joinRoom(tokens[0]);
+    }),
+  );
+  /** @param {string[]} routes @param {number} question @param {number} windowMs */
+  const openQuestions = (routes, question, windowMs) =>
+    callApi('POST', '/v1/questions', {
+      rooms: routes.map((room) => ({ room_id: room.split('/').at(-1), question })),
+      body: { prompt: 'Bulk', correct_choices: ['ä'], answer_window_ms: windowMs },
+      other_rooms: rooms
+        .filter((room) => !routes.includes(room))
+        .map((room) => ({ room_id: room.split('/').at(-1), question })),
+    });
+  await openQuestions(rooms.slice(0, 2), 1, 1500);
+  await players[0].sendAnswer(1, 120);
+  await callApi('POST', `${rooms[1]}/questions/1/close`);
+  await callApi('DELETE', rooms[0]);
+  // This answer may follow the reveal of the deleted room.
+  await openQuestions(rooms.slice(2), 1, 1500);
+  await players[2].sendAnswer(1, 120);
+  await callApi('GET', `${rooms[2]}/questions/1/ruling?wait_ms=30000`);
+  // This ruling is still withheld when the node is killed.
+  await openQuestions(rooms.slice(1, 2), 2, 120_000);
+  await players[1].sendAnswer(2, 120);
+  await callApi('GET', `${rooms[1]}/questions/2/ruling?wait_ms=30000`);
+  return [`${rooms[1]}/questions/1`, `${rooms[1]}/questions/2`, `${rooms[2]}/questions/1`].flatMap((route) => [
+    `${route}/ruling`,
+    `${route}/answers/ann`,
+  ]);
+}
+
 async function fillLogUntilSnapshot() {
   const room = await createRoom();
   const snapshots = path.join(nodeDirectory, 'data/shards/shard-0/raft/snapshots');
@@ -172,9 +208,14 @@ try {
   routes.push(...(await playQuizzes({ callApi, createRoom, joinRoom })));
   // The events so far, with their times and actors.
   routes.push(`/v1/feeds/0/events?limit=${JSON.parse(await callApi('GET', FEED_ROUTE)).events.length}`);
+  routes.push(...(await playBulkOpening()));
   await fillLogUntilSnapshot();
   const follower = await startFollower();
-  routes.push(...(await playQuizzes({ callApi, createRoom, joinRoom })), ...(await playGame()));
+  routes.push(
+    ...(await playQuizzes({ callApi, createRoom, joinRoom })),
+    ...(await playGame()),
+    ...(await playBulkOpening()),
+  );
   await waitForArchive();
   follower.kill();
   await once(follower, 'exit');

@@ -1,5 +1,5 @@
 // @ts-check
-// The part of a fixture that release 0.5.0 added: grading, join codes, withheld rulings and shows.
+// The part of a fixture that release 0.6.0 added: grading, join codes, withheld rulings and shows.
 
 /**
  * @typedef {{token: string, endpoints: string[]}} Grant

@@ -105,7 +105,7 @@ record ArchiveExtractor(ObjectStore store) {
                 Archive archive = new Archive(shard.getValue());
                 writer.writeShard(
                         shard.getKey(),
-                        afterKey -> new BackupPage(NodeProtocol.VERSION_5, archive.exportValues(afterKey)).encode());
+                        afterKey -> new BackupPage(NodeProtocol.VERSION_6, archive.exportValues(afterKey)).encode());
             }
             writer.writeIndex(point.formatVersion(), point.signingKeyId());
         }

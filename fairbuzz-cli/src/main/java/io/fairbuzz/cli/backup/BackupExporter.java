@@ -63,10 +63,9 @@ final class BackupExporter {
     /** Returns the first version whose readers know every exported value. An upgrade may have ended since {@code startStatus}. */
     private int readFormatVersion(ClusterStatus startStatus) throws IOException {
         try {
-            return startStatus.protocolVersion() >= NodeProtocol.VERSION_5
-                            || client.waitForCurrentStatus().protocolVersion() >= NodeProtocol.VERSION_5
+            return BackupFile.getFormatVersion(startStatus.protocolVersion()) >= BackupFile.FORMAT_VERSION
                     ? BackupFile.FORMAT_VERSION
-                    : BackupFile.FORMAT_OF_PROTOCOL_4;
+                    : BackupFile.getFormatVersion(client.waitForCurrentStatus().protocolVersion());
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new IOException("the backup was interrupted", exception);

@@ -28,11 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A backup: a ZIP file with {@code backup.json} and the {@link BackupPage}s {@code shard-<shard>/<page>}. */
 public final class BackupFile implements Closeable {
-    /** Version 1 was read without checkpoints. Version 4 may hold values of protocol version 5. */
-    static final int FORMAT_VERSION = 4;
-
-    /** The last version that release 0.4.0 reads. */
-    static final int FORMAT_OF_PROTOCOL_4 = 3;
+    /** Version 1 was read without checkpoints. From 3 on, version N may hold values of protocol version N + 1. */
+    static final int FORMAT_VERSION = 5;
 
     static final String INDEX_ENTRY = "backup.json";
     /** {@code pageCounts} is by shard ID. {@code signingKeyId} names the key that signed the cluster's certificates; null in version 1. */
@@ -126,7 +123,12 @@ public final class BackupFile implements Closeable {
 
     /** Returns the protocol version that a reader of the backup's values needs. */
     int getProtocolVersion() {
-        return index.formatVersion() > FORMAT_OF_PROTOCOL_4 ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
+        return Math.max(NodeProtocol.VERSION_4, index.formatVersion() + 1);
+    }
+
+    /** Returns the version of a backup that holds values of {@code protocolVersion}. */
+    static int getFormatVersion(int protocolVersion) {
+        return protocolVersion - 1;
     }
 
     private static Index readIndex(ZipFile zip) throws IOException {

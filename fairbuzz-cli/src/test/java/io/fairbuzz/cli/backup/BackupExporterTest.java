@@ -48,7 +48,7 @@ class BackupExporterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 3", "5, 4"})
+    @CsvSource({"4, 3", "5, 4", "6, 5"})
     void formatDependsOnTheProtocolVersionAtTheEndOfTheBackup(
             int finalVersion, int expectedFormat, @TempDir Path directory) throws Exception {
         laterProtocolVersion = finalVersion;

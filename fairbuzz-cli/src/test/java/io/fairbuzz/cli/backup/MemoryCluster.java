@@ -103,7 +103,7 @@ final class MemoryCluster implements ChangeSource {
     @Override
     public synchronized byte[] exportPage(int shard, long checkpointId, byte[] afterKey) throws IOException {
         return new BackupPage(
-                        NodeProtocol.VERSION_5,
+                        NodeProtocol.VERSION_6,
                         checkpoints.get((int) checkpointId).apply(afterKey))
                 .encode();
     }

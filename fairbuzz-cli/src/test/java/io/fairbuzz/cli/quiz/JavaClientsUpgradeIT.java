@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.cli.launcher.LocalCluster;
 import io.fairbuzz.cli.launcher.LocalClusterOptions;
+import io.fairbuzz.cli.storage.ReleasedLauncher;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -17,10 +17,11 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs a program of the previous release with its Java clients, and with this release's. .ci/run passes that release's launcher. */
+/** Runs a program of release 0.4.0 with the Java clients of 0.4.0, 0.5.0 and this release. .ci/run passes the earlier launchers. */
 @Tag("slow")
 @Timeout(180)
 @EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
+@EnabledIfEnvironmentVariable(named = "FAIRBUZZ_0_5_BIN", matches = ".+")
 class JavaClientsUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
@@ -28,8 +29,10 @@ class JavaClientsUpgradeIT {
     @Test
     void clientsOfEachReleasePlayAQuestion() throws Exception {
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory.resolve("cluster"), 1))) {
-            for (String classPath :
-                    List.of(findClassPath("FAIRBUZZ_PREVIOUS_BIN"), System.getProperty("java.class.path"))) {
+            for (String classPath : List.of(
+                    findClassPath("FAIRBUZZ_PREVIOUS_BIN"),
+                    findClassPath("FAIRBUZZ_0_5_BIN"),
+                    System.getProperty("java.class.path"))) {
 
                 assertThat(playQuestion(classPath, cluster.getManifest()))
                         .as(classPath)
@@ -39,10 +42,7 @@ class JavaClientsUpgradeIT {
     }
 
     private static String findClassPath(String launcherVariable) throws IOException {
-        try (Stream<Path> builds =
-                Files.list(Path.of(System.getenv(launcherVariable)).resolveSibling("../target/launcher"))) {
-            return builds.filter(Files::isDirectory).findFirst().orElseThrow() + "/*";
-        }
+        return ReleasedLauncher.findLibraryDirectory(launcherVariable) + "/*";
     }
 
     private List<String> playQuestion(String classPath, ClusterManifest manifest) throws Exception {

@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.stream.Stream;
 
 /** Runs the {@code fairbuzz} command of an earlier release, whose path .ci/run passes in the environment variable {@code variable}. */
-record ReleasedLauncher(String variable, Path logDirectory) {
+public record ReleasedLauncher(String variable, Path logDirectory) {
     /** A running {@code cluster start}. Closing it stops every node. */
     record Cluster(Process launcher, Path manifestFile) implements AutoCloseable {
         ClusterManifest getManifest() throws IOException {
@@ -22,6 +22,13 @@ record ReleasedLauncher(String variable, Path logDirectory) {
         public void close() {
             launcher.destroy();
             launcher.onExit().join();
+        }
+    }
+
+    /** Returns the directory with the jars of the release that {@code variable} names. */
+    public static Path findLibraryDirectory(String variable) throws IOException {
+        try (Stream<Path> builds = Files.list(Path.of(System.getenv(variable)).resolveSibling("../target/launcher"))) {
+            return builds.filter(Files::isDirectory).findFirst().orElseThrow();
         }
     }
 

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 @Tag("slow")
 class StoredFormatIT {
-    private static final StoredFixture FORMAT_FIVE = new StoredFixture("release-0.5.0");
+    private static final StoredFixture FORMAT_SIX = new StoredFixture("release-0.6.0");
 
     @TempDir
     Path directory;
@@ -42,7 +42,8 @@ class StoredFormatIT {
                 new StoredFixture("release-0.4.0"),
                 new StoredFixture("stored-format-4"),
                 new StoredFixture("stored-format-4-readings"),
-                FORMAT_FIVE);
+                new StoredFixture("release-0.5.0"),
+                FORMAT_SIX);
     }
 
     @Test
@@ -97,11 +98,11 @@ class StoredFormatIT {
     }
 
     @Test
-    void formatFiveKeepsItsGuestsAndReleasesItsWithheldRulings() throws Exception {
-        FORMAT_FIVE.extractCluster(directory);
+    void formatSixKeepsItsGuestsAndReleasesItsWithheldRulings() throws Exception {
+        FORMAT_SIX.extractCluster(directory);
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(directory, 1));
                 var client = StoredFixture.connectClient(cluster)) {
-            assertThat(FORMAT_FIVE.listRoutes("/join-code")).hasSize(2).allSatisfy(route -> {
+            assertThat(FORMAT_SIX.listRoutes("/join-code")).hasSize(2).allSatisfy(route -> {
                 String roomId = route.split("/", -1)[3];
                 String code = client.joinCodes()
                         .findJoinCode(roomId)
@@ -120,7 +121,7 @@ class StoredFormatIT {
 
     @Test
     void archiveServesTheSameBytesAndReleasesItsWithheldRulings() throws Exception {
-        FORMAT_FIVE.extractFile("archive.tar.gz", directory);
+        FORMAT_SIX.extractFile("archive.tar.gz", directory);
         Path backup = directory.resolve("point.backup");
         assertThat(Main.createCommandLine()
                         .execute("backup", "--from=" + directory.resolve("archive"), "--output=" + backup))
@@ -129,14 +130,14 @@ class StoredFormatIT {
         try (var cluster = startClusterFor(backup);
                 var client = StoredFixture.connectClient(cluster)) {
             restoreBackup(cluster, backup);
-            FORMAT_FIVE.assertRestoredResponses(client);
+            FORMAT_SIX.assertRestoredResponses(client);
             releaseRulingsAndCheckStandings(client);
         }
     }
 
     /** Question 5 of each quiz is its last one with a ruling, and only its release adds it to the standings. */
     private static void releaseRulingsAndCheckStandings(HostClient client) throws IOException {
-        assertThat(FORMAT_FIVE.listRoutes("/standings")).hasSize(6).allSatisfy(route -> {
+        assertThat(FORMAT_SIX.listRoutes("/standings")).hasSize(6).allSatisfy(route -> {
             client.sendWithRetry("POST", route.replace("/standings", "/questions/5/release"), null)
                     .join()
                     .requireSuccess();

@@ -15,36 +15,39 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Exchanges data directories and backups with the previous release. */
+/** Exchanges data directories and backups with releases 0.4.0 and 0.5.0. */
 @Tag("slow")
 @Timeout(240)
 @EnabledIfEnvironmentVariable(named = "FAIRBUZZ_PREVIOUS_BIN", matches = ".+")
+@EnabledIfEnvironmentVariable(named = "FAIRBUZZ_0_5_BIN", matches = ".+")
 class StoredFormatUpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path directory;
 
-    private ReleasedLauncher previousRelease;
     private Path clusterDirectory;
     private String clusterOption;
     private Path backup;
 
     @BeforeEach
     void resolvePaths() {
-        previousRelease = new ReleasedLauncher("FAIRBUZZ_PREVIOUS_BIN", directory);
         clusterDirectory = directory.resolve("cluster");
         clusterOption = "--cluster=" + clusterDirectory.resolve("cluster.json");
         backup = directory.resolve("cluster.backup");
     }
 
-    @Test
-    void previousReleaseRestoresABackupThatPrecedesTheUpgrade() throws Exception {
-        StoredFixture fixture = new StoredFixture("release-0.4.0");
+    @ParameterizedTest
+    @CsvSource({"FAIRBUZZ_PREVIOUS_BIN, release-0.4.0", "FAIRBUZZ_0_5_BIN, release-0.5.0"})
+    void previousReleaseRestoresABackupThatPrecedesTheUpgrade(String launcherVariable, String fixtureName)
+            throws Exception {
+        var previousRelease = new ReleasedLauncher(launcherVariable, directory);
+        StoredFixture fixture = new StoredFixture(fixtureName);
         fixture.extractCluster(clusterDirectory);
         try (var _ = previousRelease.startCluster(clusterDirectory, 1)) {
             assertThat(Main.createCommandLine().execute("backup", clusterOption, "--output=" + backup))
@@ -58,9 +61,12 @@ class StoredFormatUpgradeIT {
         }
     }
 
-    @Test
-    void previousReleaseRefusesTheFilesOfAnUpgradedCluster() throws Exception {
-        StoredFixture fixture = new StoredFixture("release-0.4.0");
+    @ParameterizedTest
+    @CsvSource({"FAIRBUZZ_PREVIOUS_BIN, release-0.4.0", "FAIRBUZZ_0_5_BIN, release-0.5.0"})
+    void previousReleaseRefusesTheFilesOfAnUpgradedCluster(String launcherVariable, String fixtureName)
+            throws Exception {
+        var previousRelease = new ReleasedLauncher(launcherVariable, directory);
+        StoredFixture fixture = new StoredFixture(fixtureName);
         fixture.extractCluster(clusterDirectory);
         try (var cluster = LocalCluster.start(LocalClusterOptions.of(clusterDirectory, 1));
                 var client = StoredFixture.connectClient(cluster)) {
@@ -71,7 +77,7 @@ class StoredFormatUpgradeIT {
                     .isZero();
             assertThat(previousRelease.runCommand(
                             false, "backup", clusterOption, "--output=" + directory.resolve("refused.backup")))
-                    .contains("a backup page has format version 5");
+                    .contains("a backup page has format version 6");
         }
 
         assertThat(previousRelease.runCommand(
@@ -81,7 +87,7 @@ class StoredFormatUpgradeIT {
                         "--base-port=0",
                         "--data-dir=" + directory.resolve("refused"),
                         "--for-backup=" + backup))
-                .contains("has format_version=4");
+                .contains("has format_version=5");
         Path dataDirectory = clusterDirectory.resolve("n1/data");
         Map<Path, Long> expectedTimes = readModificationTimes(dataDirectory);
         previousRelease.runCommand(false, "cluster", "start", "--base-port=0", "--data-dir=" + clusterDirectory);
@@ -90,7 +96,7 @@ class StoredFormatUpgradeIT {
                 var client = StoredFixture.connectClient(cluster)) {
             assertThat(cluster.getLogFile("n1"))
                     .content()
-                    .contains("stored format 5, which needs Fairbuzz 0.5.0 or later");
+                    .contains("stored format 6, which needs Fairbuzz 0.6.0 or later");
             fixture.assertSameResponses(client);
         }
     }

@@ -385,7 +385,7 @@ public final class HostClient implements AutoCloseable {
                 .thenApply(page -> {
                     if (page.archivedPosition() == null && !page.events().isEmpty()) {
                         throw new IllegalStateException(
-                                "a node of release 0.4.0 or earlier ignores archived=true; upgrade the cluster");
+                                "a node of release 0.5.0 or earlier ignores archived=true; upgrade the cluster");
                     }
                     return page;
                 });

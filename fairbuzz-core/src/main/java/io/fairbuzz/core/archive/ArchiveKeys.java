@@ -125,7 +125,7 @@ final class ArchiveKeys {
 
     static final KeyRange EXPORTED = new KeyRange(new byte[] {ROOM}, new byte[] {PENDING_ERASURE});
 
-    /** The other keys of a {@link StoreDigest}. Only protocol version 5 writes them, so digests agree during an upgrade. */
+    /** The other keys of a {@link StoreDigest}. Releases before 0.6.0 do not digest them. */
     static final KeyRange DIGESTED_UNEXPORTED = new KeyRange(new byte[] {WITHHELD_RULING}, new byte[] {REVEAL + 1});
 
     private ArchiveKeys() {}

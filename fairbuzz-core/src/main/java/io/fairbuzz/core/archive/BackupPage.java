@@ -17,7 +17,7 @@ public record BackupPage(int formatVersion, List<StoredValue> values) implements
     public static BackupPage decode(byte[] bytes) {
         BinaryReader reader = new BinaryReader(bytes);
         return new BackupPage(
-                Archive.readFormatVersion("a backup page", reader, NodeProtocol.VERSION_5),
+                Archive.readFormatVersion("a backup page", reader, NodeProtocol.VERSION_6),
                 reader.readList(StoredValue::read));
     }
 

@@ -115,14 +115,12 @@ public final class RoomStore {
     }
 
     /** Replaces the header with a tombstone. The room's other values stay, never served, until each replica erases them. */
-    public void deleteRoom(String roomId) {
-        RoomHeader header = findHeader(roomId);
-        // Only protocol version 5 withholds, so an earlier release's log replays unchanged.
+    public void deleteRoom(String roomId, int lastWithheld) {
         store.put(
                 ArchiveKeys.createTombstoneKey(roomId),
-                header == null || header.lastWithheld() == 0
+                lastWithheld == 0
                         ? NO_VALUE
-                        : new BinaryWriter().writeNumber(header.lastWithheld()).toByteArray());
+                        : new BinaryWriter().writeNumber(lastWithheld).toByteArray());
         store.put(ArchiveKeys.createPendingErasureKey(roomId), NO_VALUE);
         new GuestStore(store).deleteCode(roomId);
         store.delete(ArchiveKeys.createRoomKey(roomId));

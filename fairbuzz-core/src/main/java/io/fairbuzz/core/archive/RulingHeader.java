@@ -30,9 +30,9 @@ public record RulingHeader(
         this(summary, evidence, bodyHash, resultCount, incomplete, null, null);
     }
 
-    /** Returns false for a ruling before protocol version 5, whose header and judgements must keep their stored form. */
+    /** Returns false for a ruling before protocol version 6, whose header and judgements must keep their stored form. */
     public static boolean recordsMargins(CloseEvidence evidence) {
-        return evidence.hasMissingCount();
+        return evidence.sinceVersion6();
     }
 
     /** Returns whether this is the ruling of a whole show, which has no results of its own. */

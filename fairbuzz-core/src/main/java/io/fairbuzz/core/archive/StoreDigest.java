@@ -3,9 +3,11 @@ package io.fairbuzz.core.archive;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.model.PlayerResult;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,18 +20,30 @@ import org.jspecify.annotations.Nullable;
 public record StoreDigest(long checksum, byte[] nextAfterKey) {
     private static final int MAX_RUN_BYTES = 64 * 1024;
 
+    /** The {@code afterKey} of the first run of {@link ArchiveKeys#DIGESTED_UNEXPORTED}. It follows every exported key. */
+    private static final byte[] UNEXPORTED_START = {(byte) 128};
+
+    /** Returns {@code afterKey} if all members of {@code protocolVersion} digest its run alike, and otherwise the start of the store. */
+    public static byte[] limitToVersion(byte[] afterKey, int protocolVersion) {
+        return protocolVersion >= NodeProtocol.VERSION_6 || isInExportedRun(afterKey) ? afterKey : new byte[0];
+    }
+
     /** Omits the data of deleted rooms, which each replica erases in its own time. */
     public static StoreDigest compute(KeyValueStore store, byte[] afterKey) {
         Archive archive = new Archive(store);
-        List<StoredValue> values = readRun(store, archive, ArchiveKeys.EXPORTED.startAfter(afterKey));
-        if (values.isEmpty()) {
-            values = readRun(store, archive, ArchiveKeys.DIGESTED_UNEXPORTED.startAfter(afterKey));
-        }
+        boolean exported = isInExportedRun(afterKey);
+        KeyRange range = exported ? ArchiveKeys.EXPORTED : ArchiveKeys.DIGESTED_UNEXPORTED;
+        List<StoredValue> values = readRun(store, archive, range.startAfter(afterKey));
+        byte[] afterRange = exported ? UNEXPORTED_START.clone() : new byte[0];
         byte[] hash = Sha256.createDigest()
                 .digest(new BinaryWriter().writeList(values).toByteArray());
         return new StoreDigest(
                 ByteBuffer.wrap(hash).getLong(),
-                values.isEmpty() ? new byte[0] : values.getLast().key());
+                values.isEmpty() ? afterRange : values.getLast().key());
+    }
+
+    private static boolean isInExportedRun(byte[] afterKey) {
+        return Arrays.compareUnsigned(afterKey, UNEXPORTED_START) < 0;
     }
 
     private static List<StoredValue> readRun(KeyValueStore store, Archive archive, KeyRange range) {

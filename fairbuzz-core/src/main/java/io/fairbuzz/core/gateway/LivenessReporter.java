@@ -24,6 +24,11 @@ final class LivenessReporter {
     /** When the primary's unanswered probe was sent, or {@link Timeouts#NEVER}. */
     private long probedAt = Timeouts.NEVER;
 
+    /** The {@link PrimaryMessage.Probe#question} of the last probe, and that of the last report. */
+    private int probedQuestion;
+
+    private int reportedQuestion;
+
     /** Whether the client may not be using this standby: it has yet to respond, or has joined another main connection since. */
     private boolean unproven;
 
@@ -65,8 +70,9 @@ final class LivenessReporter {
             unproven = true;
             return;
         }
-        if (probedAt == Timeouts.NEVER) {
+        if (probedAt == Timeouts.NEVER || probedQuestion != probe.question()) {
             probedAt = now;
+            probedQuestion = probe.question();
             allowanceMicros = prober.estimator.getAllowanceMicros(now, settings);
         }
         reported = reported.isTimedOut() ? reported : Liveness.SILENT;
@@ -135,10 +141,11 @@ final class LivenessReporter {
     }
 
     private void reportLiveness(Liveness liveness) {
-        if (liveness != reported) {
+        if (liveness != reported || (liveness.isTimedOut() && reportedQuestion != probedQuestion)) {
             reported = liveness;
+            reportedQuestion = probedQuestion;
             int confirmedRuling = prober.isAnswered(pingIdBeforeRuling + 1) ? lastRuling : 0;
-            stream.sendMessage(new GatewayMessage.ReportLiveness(handle, liveness, confirmedRuling));
+            stream.sendMessage(new GatewayMessage.ReportLiveness(handle, liveness, probedQuestion, confirmedRuling));
         }
     }
 }

@@ -34,7 +34,7 @@ final class TimeoutAnnouncer {
                 || timeouts.pingExtensionMicros() > checkedTimeouts.pingExtensionMicros()
                 || timeouts.soleConnectionExtensionMicros() > checkedTimeouts.soleConnectionExtensionMicros()
                 || sender.getEpoch() != checkedEpoch;
-        if ((!changed && serviceTime < nextCheckAt) || network.getProtocolVersion() < NodeProtocol.VERSION_5) {
+        if ((!changed && serviceTime < nextCheckAt) || network.getProtocolVersion() < NodeProtocol.VERSION_6) {
             return;
         }
         nextCheckAt = serviceTime + INTERVAL_MICROS;

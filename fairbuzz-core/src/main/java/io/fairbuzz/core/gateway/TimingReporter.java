@@ -58,7 +58,7 @@ final class TimingReporter {
 
     /** Returns a lower bound on the primary's clock at {@code time}, or {@link RemoteReading#NONE} if it cannot be reported. */
     private long convertTime(long time) {
-        return time == RemoteReading.NONE || stream.getProtocolVersion() < NodeProtocol.VERSION_5
+        return time == RemoteReading.NONE || stream.getProtocolVersion() < NodeProtocol.VERSION_6
                 ? RemoteReading.NONE
                 : stream.getMinPrimaryReading(time);
     }

@@ -48,7 +48,7 @@ public sealed interface HostRequest extends Encodable {
         return this instanceof OpenQuestion opening ? List.of(opening) : List.of();
     }
 
-    /** Returns this request with the ID of its API key, if its effect stores one. That needs protocol version 5. */
+    /** Returns this request with the ID of its API key, if its effect stores one. That needs protocol version 6. */
     default HostRequest withActor(@Nullable String actor) {
         return this;
     }
@@ -159,7 +159,7 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            return archivedOnly ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
+            return archivedOnly ? NodeProtocol.VERSION_6 : NodeProtocol.VERSION_4;
         }
 
         @Override
@@ -220,10 +220,8 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            if (reveal != null) {
-                return NodeProtocol.VERSION_5;
-            }
-            return settings.getProtocolVersion();
+            return Math.max(
+                    settings.getProtocolVersion(), reveal == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5);
         }
 
         static OpenQuestions read(BinaryReader reader, boolean hasAllowlists) {
@@ -256,7 +254,7 @@ public sealed interface HostRequest extends Encodable {
     record PrepareOpenings(List<QuestionId> questions, QuestionSettings settings) implements HostRequest {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return Math.max(settings.getProtocolVersion(), NodeProtocol.VERSION_5);
         }
 
         @Override
@@ -285,7 +283,7 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         default int getProtocolVersion() {
-            return actor() == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+            return actor() == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_6;
         }
 
         default BinaryWriter writeTag(BinaryWriter writer, int plainTag, int attributedTag) {
@@ -314,7 +312,7 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            return regrade == null ? Attributed.super.getProtocolVersion() : NodeProtocol.VERSION_5;
+            return regrade == null ? Attributed.super.getProtocolVersion() : NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -490,7 +488,7 @@ public sealed interface HostRequest extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -503,7 +501,7 @@ public sealed interface HostRequest extends Encodable {
     record MarkArchived(long position) implements HostRequest {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -567,7 +565,7 @@ public sealed interface HostRequest extends Encodable {
         Announce withRooms(List<String> newRoomIds);
     }
 
-    record SendMessage(List<String> roomIds, String json) implements Announce, SinceVersion5 {
+    record SendMessage(List<String> roomIds, String json) implements Announce, SinceVersion6 {
         @Override
         public Announce withRooms(List<String> newRoomIds) {
             return new SendMessage(newRoomIds, json);
@@ -580,7 +578,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.Message}. */
-    record GetMessage(String roomId) implements SinceVersion5 {
+    record GetMessage(String roomId) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(238).writeString(roomId);
@@ -588,7 +586,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.JoinCodeState}, or with {@link HostReply.Created} if {@code code} is null, which deletes it. */
-    record SetJoinCode(String roomId, @Nullable JoinCode code) implements SinceVersion5 {
+    record SetJoinCode(String roomId, @Nullable JoinCode code) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(236).writeString(roomId).writeOptional(code);
@@ -596,7 +594,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.JoinCodeState}. */
-    record GetJoinCode(String roomId) implements SinceVersion5 {
+    record GetJoinCode(String roomId) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(239).writeString(roomId);
@@ -604,7 +602,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.Admission}. */
-    record FindAdmission(String code, String deviceHash) implements SinceVersion5 {
+    record FindAdmission(String code, String deviceHash) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(240).writeString(code).writeHex(deviceHash);
@@ -612,7 +610,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Idempotent for one device. Answered with a {@link HostReply.Admission} that has a player. */
-    record AddGuest(String roomId, String code, Guest guest) implements SinceVersion5 {
+    record AddGuest(String roomId, String code, Guest guest) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(237).writeString(roomId).writeString(code).writeValue(guest);
@@ -665,16 +663,16 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** A request that protocol version 5 introduced. */
-    sealed interface SinceVersion5 extends HostRequest {
+    /** A request that protocol version 6 introduced. */
+    sealed interface SinceVersion6 extends HostRequest {
         @Override
         default int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
     }
 
     /** Publishes the ruling of a room or show. Idempotent. Answered with {@link HostReply.Created}. */
-    record ReleaseRuling(String roomId, int question) implements SinceVersion5 {
+    record ReleaseRuling(String roomId, int question) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(160).writeString(roomId).writeNumber(question);
@@ -682,7 +680,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Creates the root, but no partition. Idempotent. Answered with {@link HostReply.Created}. */
-    record CreateShow(ShowDefinition show, RoomMetadata metadata) implements SinceVersion5 {
+    record CreateShow(ShowDefinition show, RoomMetadata metadata) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(161).writeValue(show).writeValue(metadata);
@@ -690,7 +688,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.ShowState}. */
-    record GetShow(String showId) implements SinceVersion5 {
+    record GetShow(String showId) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(162).writeString(showId);
@@ -698,7 +696,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.ShowList}. */
-    record ListShows(String afterShowId, int limit) implements SinceVersion5 {
+    record ListShows(String afterShowId, int limit) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(163).writeString(afterShowId).writeNumber(limit);
@@ -706,7 +704,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** {@code settings} must have a {@link ShowLink}, which names the question. Idempotent. Answered with {@link HostReply.Created}. */
-    record ScheduleShowQuestion(QuestionSettings settings) implements SinceVersion5 {
+    record ScheduleShowQuestion(QuestionSettings settings) implements SinceVersion6 {
         public ShowLink getLink() {
             return requireNonNull(settings.getShowLink());
         }
@@ -718,7 +716,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Removes the show's last question, unless it has opened. Answered with {@link HostReply.Created}. */
-    record CancelShowQuestion(String showId, int question) implements SinceVersion5 {
+    record CancelShowQuestion(String showId, int question) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(165).writeString(showId).writeNumber(question);
@@ -726,7 +724,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.ShowQuestion}, once it has a ruling or after {@code waitMillis}. */
-    record GetShowQuestion(String showId, int question, int waitMillis) implements SinceVersion5 {
+    record GetShowQuestion(String showId, int question, int waitMillis) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(166).writeString(showId).writeNumber(question).writeNumber(waitMillis);
@@ -734,7 +732,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.Judged}, or with {@link HostReply.FencingTokenStale} if another judgement has taken the sequence number. */
-    record DisqualifyInShow(String showId, int question, StoredJudgement judgement) implements SinceVersion5 {
+    record DisqualifyInShow(String showId, int question, StoredJudgement judgement) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(167).writeString(showId).writeNumber(question).writeValue(judgement);
@@ -742,7 +740,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.ShowEntries}: the part's entries with the positions from {@code offset + 1} to {@code offset + limit}. */
-    record ReadShowRanking(ShowPart part, int offset, int limit, int partCount) implements SinceVersion5 {
+    record ReadShowRanking(ShowPart part, int offset, int limit, int partCount) implements SinceVersion6 {
         public ReadShowRanking(ShowPart part, int offset, int limit) {
             this(part, offset, limit, 1);
         }
@@ -766,7 +764,7 @@ public sealed interface HostRequest extends Encodable {
      * A part's reminder that a room awaits the release of a verdict. {@code revision} is that of the room's verdict, or -1. Answered with
      * {@link HostReply.Created} if the root has the question.
      */
-    record RequestShowVerdict(String showId, int question, int revision) implements SinceVersion5 {
+    record RequestShowVerdict(String showId, int question, int revision) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(172).writeString(showId).writeNumber(question).writeNumber(revision);
@@ -774,7 +772,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Precedes the deletion of one of the show's rooms. Answered with {@link HostReply.Created} if the show is closed. */
-    record RequireClosedShow(String showId) implements SinceVersion5 {
+    record RequireClosedShow(String showId) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(173).writeString(showId);
@@ -782,7 +780,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.ShowAnswer}. */
-    record FindShowAnswer(ShowPart part, String playerId) implements SinceVersion5 {
+    record FindShowAnswer(ShowPart part, String playerId) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(169).writeValue(part).writeString(playerId);
@@ -793,7 +791,7 @@ public sealed interface HostRequest extends Encodable {
     record ListShowLeaders(
             ShowPart part,
             List<String> disqualified,
-            @Nullable AnswerKey key) implements SinceVersion5 {
+            @Nullable AnswerKey key) implements SinceVersion6 {
         public ListShowLeaders(ShowPart part, List<String> disqualified) {
             this(part, disqualified, null);
         }
@@ -808,7 +806,7 @@ public sealed interface HostRequest extends Encodable {
      * Answered with {@link HostReply.RoomIdList}: those of {@code roomIds}, which share a shard, in which the player has had a seat, an
      * invitation or a ban since their last finished erasure.
      */
-    record FindPlayerRooms(List<String> roomIds, String playerId) implements SinceVersion5 {
+    record FindPlayerRooms(List<String> roomIds, String playerId) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(178).writeStrings(roomIds).writeString(playerId);
@@ -816,7 +814,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Selects the unclosed rooms that a recovery has made read-only, or has lost. Answered with {@link HostReply.RoomIdList}. */
-    record FindReadOnlyRooms(List<String> roomIds) implements SinceVersion5 {
+    record FindReadOnlyRooms(List<String> roomIds) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(194).writeStrings(roomIds);
@@ -824,7 +822,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.ShowLateWinners}. */
-    record ListShowLateWinners(ShowPart part) implements SinceVersion5 {
+    record ListShowLateWinners(ShowPart part) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(171).writeValue(part);
@@ -832,7 +830,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.StandingList}: {@code limit} entries from {@code offset}, and those of {@code playerIds}. {@code roomId} may be a show's ID. */
-    record GetStandings(String roomId, int offset, int limit, List<String> playerIds) implements SinceVersion5 {
+    record GetStandings(String roomId, int offset, int limit, List<String> playerIds) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(220)
@@ -844,7 +842,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** From a show's root. Answered with {@link HostReply.AwardList}. */
-    record ListShowAwards(ShowPart part, ScoredQuestion question) implements SinceVersion5 {
+    record ListShowAwards(ShowPart part, ScoredQuestion question) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(221).writeValue(part).writeValue(question);
@@ -852,7 +850,7 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** From a show's coordinator or ranker. Answered with {@link HostReply.PartResponse}. */
-    record CallPart(PartRequest request) implements SinceVersion5 {
+    record CallPart(PartRequest request) implements SinceVersion6 {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(190).writeValue(request);

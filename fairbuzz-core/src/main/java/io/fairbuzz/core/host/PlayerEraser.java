@@ -174,7 +174,11 @@ final class PlayerEraser {
     private void proposeStep() {
         HostRequest.ErasePlayer request = queue.element();
         LogRecord step = new LogRecord.ContinuePlayerErasure(
-                request.roomId(), request.playerId(), true, primary.getProtocolVersion() >= NodeProtocol.VERSION_5);
+                request.roomId(),
+                request.playerId(),
+                true,
+                primary.getProtocolVersion() >= NodeProtocol.VERSION_5,
+                primary.getProtocolVersion() >= NodeProtocol.VERSION_6);
         primary.commitRecord(step, continues -> {
             queue.remove();
             if (continues) {

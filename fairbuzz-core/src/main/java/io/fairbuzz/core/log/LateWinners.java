@@ -6,7 +6,6 @@ import io.fairbuzz.core.archive.LateWinner;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.grading.Grader;
 import io.fairbuzz.core.model.AnswerKey;
 import io.fairbuzz.core.model.JudgedAnswer;
@@ -179,10 +178,10 @@ public final class LateWinners {
         Grader grader = loadRules().grader();
         String choice = late.answer().choice();
         long reactionMicros = late.answer().reactionMicros();
-        // Only a ruling of version 5 shows that no replica of release 0.4.0 applies the same records.
-        boolean isVersion4 = header.evidence().getProtocolVersion() < NodeProtocol.VERSION_5;
+        // Only a ruling of version 6 shows that no replica of an earlier release applies the same records.
         return settings != null
-                && !(isVersion4 && ReactionBounds.exceedsRoundTripOfVersion4(reactionMicros, late.evidence()))
+                && (header.evidence().sinceVersion6()
+                        || !ReactionBounds.exceedsRoundTripOfVersion5(reactionMicros, late.evidence()))
                 && (grader == null || grader.isCorrect(playerId, choice) || grader.isNearer(choice))
                 && ReactionBounds.findViolation(reactionMicros, late.evidence(), settings, Long.MAX_VALUE) == null;
     }

@@ -10,17 +10,17 @@ import java.util.List;
 /**
  * One Raft entry: the records that the primary of {@code term} decided together.
  *
- * @param epochMillis the primary's wall-clock time at the proposal, for the audit trail; 0 before protocol version 5
+ * @param epochMillis the primary's wall-clock time at the proposal, for the audit trail; 0 before protocol version 6
  */
 public record LogEntry(long term, long epochMillis, List<LogRecord> records) {
     private static final int FORMAT_VERSION = 1;
 
-    /** Precedes the time and the rest of the entry. Release 0.4.0 halts at it. */
+    /** Precedes the time and the rest of the entry. Releases before 0.6.0 halt at it. */
     private static final byte TIME_PREFIX = 2;
 
     private static final int TIME_BYTES = 1 + Long.BYTES;
 
-    /** Returns the encoded {@code entry} with a time, which needs protocol version 5. */
+    /** Returns the encoded {@code entry} with a time, which needs protocol version 6. */
     public static byte[] prependTime(byte[] entry, long epochMillis) {
         return ByteBuffer.allocate(TIME_BYTES + entry.length)
                 .put(TIME_PREFIX)
@@ -43,7 +43,7 @@ public record LogEntry(long term, long epochMillis, List<LogRecord> records) {
         return new BinaryWriter().writeByte(FORMAT_VERSION).writeNumber(term);
     }
 
-    /** Precedes a record of protocol version 5 with a tag at which release 0.4.0 halts. It could misread a new field of a known record. */
+    /** Precedes a record of protocol version 5 or later with a tag at which release 0.4.0 halts. It could misread a new field of a known record. */
     public static void appendRecord(BinaryWriter entry, LogRecord record) {
         if (record.getProtocolVersion() >= NodeProtocol.VERSION_5) {
             entry.writeByte(LogRecord.VERSION_5_PREFIX);

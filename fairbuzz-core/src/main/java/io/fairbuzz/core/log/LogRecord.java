@@ -202,7 +202,7 @@ public sealed interface LogRecord extends Encodable {
     record MarkArchived(long position) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -263,7 +263,7 @@ public sealed interface LogRecord extends Encodable {
     record MarkRejoin(String roomId, int question, String playerId) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -329,7 +329,7 @@ public sealed interface LogRecord extends Encodable {
 
         @Override
         default int getProtocolVersion() {
-            return actor() == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+            return actor() == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_6;
         }
 
         default BinaryWriter writeTag(BinaryWriter writer, int plainTag, int attributedTag) {
@@ -358,7 +358,7 @@ public sealed interface LogRecord extends Encodable {
 
         @Override
         public int getProtocolVersion() {
-            return regrade == null ? Attributed.super.getProtocolVersion() : NodeProtocol.VERSION_5;
+            return regrade == null ? Attributed.super.getProtocolVersion() : NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -472,22 +472,35 @@ public sealed interface LogRecord extends Encodable {
     /**
      * Erases the player from a bounded number of questions. Takes effect if another step can follow at once. With
      * {@code keepsReactionTimes}, an incomplete ruling keeps the anonymous reaction time that a late answer must beat. With
-     * {@code keepsLateReactions}, which implies that, so does a late answer that may yet beat a disqualified winner's successor.
+     * {@code keepsLateReactions}, which implies that, so does a late answer that may yet beat a disqualified winner's successor. With
+     * {@code reservesPlayerId}, which implies both, no later guest gets the ID of a result that keeps it.
      */
-    record ContinuePlayerErasure(String roomId, String playerId, boolean keepsReactionTimes, boolean keepsLateReactions)
+    record ContinuePlayerErasure(
+            String roomId,
+            String playerId,
+            boolean keepsReactionTimes,
+            boolean keepsLateReactions,
+            boolean reservesPlayerId)
             implements LogRecord {
+        public ContinuePlayerErasure(
+                String roomId, String playerId, boolean keepsReactionTimes, boolean keepsLateReactions) {
+            this(roomId, playerId, keepsReactionTimes, keepsLateReactions, false);
+        }
+
         public ContinuePlayerErasure(String roomId, String playerId, boolean keepsReactionTimes) {
             this(roomId, playerId, keepsReactionTimes, false);
         }
 
         @Override
         public int getProtocolVersion() {
-            return keepsLateReactions ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
+            return reservesPlayerId
+                    ? NodeProtocol.VERSION_6
+                    : keepsLateReactions ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(keepsLateReactions ? 151 : keepsReactionTimes ? 63 : 61)
+            writer.writeByte(reservesPlayerId ? 152 : keepsLateReactions ? 151 : keepsReactionTimes ? 63 : 61)
                     .writeString(roomId)
                     .writeString(playerId);
         }
@@ -505,7 +518,7 @@ public sealed interface LogRecord extends Encodable {
     record SendMessage(String roomId, String json) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -518,7 +531,7 @@ public sealed interface LogRecord extends Encodable {
     record SetJoinCode(String roomId, @Nullable JoinCode code) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -531,7 +544,7 @@ public sealed interface LogRecord extends Encodable {
     record AddGuest(String roomId, String code, Guest guest) implements LogRecord {
         @Override
         public int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
 
         @Override
@@ -585,7 +598,7 @@ public sealed interface LogRecord extends Encodable {
     sealed interface ShowRecord extends LogRecord {
         @Override
         default int getProtocolVersion() {
-            return NodeProtocol.VERSION_5;
+            return NodeProtocol.VERSION_6;
         }
     }
 
@@ -735,6 +748,7 @@ public sealed interface LogRecord extends Encodable {
             case 111 -> new MarkHistoryLoss(reader.readLong(), reader.readBoolean(), reader.readLong());
             case 150 -> new ReleaseRuling(reader.readString(), reader.readInt());
             case 151 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true);
+            case 152 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true, true);
             case 160 -> new CreateShow(ShowDefinition.read(reader), RoomMetadata.read(reader));
             case 161 -> new ScheduleShowQuestion(QuestionSettings.read(reader));
             case 162 -> new CancelShowQuestion(reader.readString(), reader.readInt());

@@ -8,7 +8,6 @@ import io.fairbuzz.core.archive.PlayerErasure;
 import io.fairbuzz.core.archive.PlayerErasureStore;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.StoredJudgement;
-import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.grading.Grader;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
@@ -137,7 +136,7 @@ final class PlayerErasures {
                 }
                 if (result.rank() > 0 || (qualifies && hasUnrankedSuccessors(header))) {
                     // The result keeps its ID, so a guest with that name would inherit its points.
-                    if (step.getProtocolVersion() >= NodeProtocol.VERSION_5) {
+                    if (step.reservesPlayerId()) {
                         archive.getGuests().reservePlayerId(room.getId(), playerId);
                     }
                     return eraseEvidence(header, position, result, StoredJudgement.collectDisqualified(judgements));

@@ -69,8 +69,8 @@ final class RoomLifecycle {
         return true;
     }
 
-    void deleteRoom(String roomId, boolean appendsToFeed, @Nullable String actor) {
-        rooms.deleteRoom(roomId);
+    void deleteRoom(String roomId, int lastWithheld, boolean appendsToFeed, @Nullable String actor) {
+        rooms.deleteRoom(roomId, lastWithheld);
         if (appendsToFeed) {
             feed.appendItem(new FeedItem(FeedItem.Type.ROOM_DELETED, roomId, 0, 0), actor);
         }

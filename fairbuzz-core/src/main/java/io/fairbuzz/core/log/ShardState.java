@@ -522,7 +522,11 @@ public final class ShardState {
         if (withheldRulings.awaitsRelease(room.getId(), room.getLastRuled())) {
             withheldRulings.releaseQuestion(room.getId(), room.getLastRuled());
         }
-        lifecycle.deleteRoom(room.getId(), delete.appendsToFeed(), delete.actor());
+        // A ruling of protocol version 5 does not set lastWithheld.
+        QuestionSettings last = archive.findStoredBody(room.getId(), room.getLastRuled());
+        int lastWithheld =
+                last != null && last.withholding() != null ? room.getLastRuled() : room.header.lastWithheld();
+        lifecycle.deleteRoom(room.getId(), lastWithheld, delete.appendsToFeed(), delete.actor());
         return true;
     }
 
@@ -675,8 +679,9 @@ public final class ShardState {
         feed.appendItem(new FeedItem(FeedItem.Type.RULING, room.getId(), number, 0));
         room.openQuestion = null;
         RoomHeader ruled = room.header.withLastRuled(number);
-        lifecycle.updateHeader(
-                room, question.getSettings().withholding() == null ? ruled : ruled.withLastWithheld(number));
+        boolean recordsWithheld = question.getSettings().withholding() != null
+                && header.evidence().sinceVersion6();
+        lifecycle.updateHeader(room, recordsWithheld ? ruled.withLastWithheld(number) : ruled);
         if (room.header.lastJudgedWhileOpen() == number) {
             judgements.completeEarlyJudgements(header);
         }

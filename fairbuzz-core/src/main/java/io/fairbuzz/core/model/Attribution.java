@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param epochMillis the primary's wall-clock time in the log entry; 0 if that has none
  */
 public record Attribution(@Nullable String actor, long epochMillis) {
-    /** That of all that was logged before protocol version 5. It has no encoding. */
+    /** That of all that was logged before protocol version 6. It has no encoding. */
     public static final Attribution NONE = new Attribution(null, 0);
 
     /** Requires that the following field cannot start with the extension marker. */

@@ -12,10 +12,11 @@ import java.util.List;
  * @param durationMicros from the opening to the decision to close, or {@link Durations#UNKNOWN}
  * @param deadlineMicros the collection limit plus the largest allowance in the room, counted from each player's prompt
  * @param silentCount eligible players with neither an answer nor a pass
- * @param disturbanceMask the shard's {@link Disturbance}s while the question was open; 0 or 1 before protocol version 5
+ * @param disturbanceMask the shard's {@link Disturbance}s while the question was open; 0 or 1 before protocol version 6
  * @param collectionLimitMicros in buzzer mode, the reaction time up to which every player could answer. It is
  *     {@link Durations#UNKNOWN} in other questions and before protocol version 3; no answer past the cutoff can then win
  * @param missingCount the silent players whom the ruling stopped awaiting; {@link #UNKNOWN_COUNT} before protocol version 5
+ * @param sinceVersion6 whether the ruling has the effects of protocol version 6; requires a {@code missingCount}
  */
 public record CloseEvidence(
         Reason reason,
@@ -24,7 +25,8 @@ public record CloseEvidence(
         int silentCount,
         int disturbanceMask,
         long collectionLimitMicros,
-        int missingCount)
+        int missingCount,
+        boolean sinceVersion6)
         implements Encodable {
     public static final int UNKNOWN_COUNT = -1;
 
@@ -65,6 +67,26 @@ public record CloseEvidence(
         }
     }
 
+    /** Creates evidence of protocol version 6, unless {@code missingCount} is {@link #UNKNOWN_COUNT}. */
+    public CloseEvidence(
+            Reason reason,
+            long durationMicros,
+            long deadlineMicros,
+            int silentCount,
+            int disturbanceMask,
+            long collectionLimitMicros,
+            int missingCount) {
+        this(
+                reason,
+                durationMicros,
+                deadlineMicros,
+                silentCount,
+                disturbanceMask,
+                collectionLimitMicros,
+                missingCount,
+                missingCount != UNKNOWN_COUNT);
+    }
+
     /** Creates evidence without a collection limit or {@code missingCount}. */
     public CloseEvidence(Reason reason, long durationMicros, long deadlineMicros, int silentCount, boolean disturbed) {
         this(
@@ -94,6 +116,21 @@ public record CloseEvidence(
                 missingCount + other.missingCount);
     }
 
+    /** Returns this evidence without the fields that {@code protocolVersion} lacks. */
+    public CloseEvidence limitToVersion(int protocolVersion) {
+        return protocolVersion >= NodeProtocol.VERSION_6
+                ? this
+                : new CloseEvidence(
+                        reason,
+                        durationMicros,
+                        deadlineMicros,
+                        silentCount,
+                        Disturbance.UNKNOWN.toMask(disturbanceMask != 0),
+                        collectionLimitMicros,
+                        protocolVersion >= NodeProtocol.VERSION_5 ? missingCount : UNKNOWN_COUNT,
+                        false);
+    }
+
     public boolean hasCollectionLimit() {
         return collectionLimitMicros != Durations.UNKNOWN;
     }
@@ -104,6 +141,9 @@ public record CloseEvidence(
 
     /** Returns the protocol version that a reader of this evidence needs. */
     public int getProtocolVersion() {
+        if (sinceVersion6) {
+            return NodeProtocol.VERSION_6;
+        }
         return hasMissingCount() || reason.compareTo(Reason.CLOSED_BY_HOST) >= 0
                 ? NodeProtocol.VERSION_5
                 : NodeProtocol.VERSION_4;
@@ -114,7 +154,9 @@ public record CloseEvidence(
         Reason reason = reader.readEnum(Reason.values());
         long durationMicros = reader.readLong();
         long deadlineMicros = reader.readLong();
-        int missingCount = reader.skipExtensionMarker() ? reader.readInt() : UNKNOWN_COUNT;
+        boolean hasMissingCount = reader.skipExtensionMarker();
+        boolean sinceVersion6 = hasMissingCount && reader.skipExtensionMarker();
+        int missingCount = hasMissingCount ? reader.readInt() : UNKNOWN_COUNT;
         return new CloseEvidence(
                 reason,
                 durationMicros,
@@ -122,7 +164,8 @@ public record CloseEvidence(
                 reader.readInt(),
                 reader.readByte(),
                 collectionLimitMicros,
-                missingCount);
+                missingCount,
+                sinceVersion6);
     }
 
     @Override
@@ -131,6 +174,9 @@ public record CloseEvidence(
             writer.writeExtensionMarker().writeNumber(collectionLimitMicros);
         }
         writer.writeEnum(reason).writeNumber(durationMicros).writeNumber(deadlineMicros);
+        if (sinceVersion6) {
+            writer.writeExtensionMarker();
+        }
         if (hasMissingCount()) {
             writer.writeExtensionMarker().writeNumber(missingCount);
         }

@@ -2,7 +2,7 @@ package io.fairbuzz.core.model;
 
 /** Why an answer may have been delayed. The lowercase name is public. A set is stored as a mask, with one bit for each ordinal. */
 public enum Disturbance {
-    /** Release 0.4.0 measured or stored the answer, and recorded no cause. */
+    /** The answer was measured or stored before protocol version 6, which records no cause. */
     UNKNOWN,
     /** Another primary had opened the question. */
     PRIMARY_CHANGED,

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * An answer with its verdict: {@code refusal} is null if it is accepted.
  *
  * @param mayFollowReveal whether another room may have revealed the correct choices before the answer arrived
- * @param disturbanceMask the causes of {@link AnswerEvidence#disturbed}; 0 before protocol version 5
+ * @param disturbanceMask the causes of {@link AnswerEvidence#disturbed}; 0 before protocol version 6
  */
 public record JudgedAnswer(
         Answer answer,
@@ -27,7 +27,9 @@ public record JudgedAnswer(
 
     /** Returns the protocol version that a reader of this answer needs. */
     public int getProtocolVersion() {
-        return mayFollowReveal || disturbanceMask != 0 ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
+        return disturbanceMask != 0
+                ? NodeProtocol.VERSION_6
+                : mayFollowReveal ? NodeProtocol.VERSION_5 : NodeProtocol.VERSION_4;
     }
 
     /** Returns {@link #disturbanceMask}, or {@link Disturbance#UNKNOWN} if no cause of a disturbance was recorded. */
@@ -48,8 +50,10 @@ public record JudgedAnswer(
     }
 
     public static JudgedAnswer read(BinaryReader reader) {
-        int extension = reader.skipExtensionMarker() ? reader.readByte() : 0;
-
+        int extension = 0;
+        if (reader.skipExtensionMarker()) {
+            extension = reader.skipExtensionMarker() ? reader.readByte() : 1;
+        }
         return new JudgedAnswer(
                 Answer.read(reader),
                 reader.readOptionalEnum(REFUSAL_REASONS),
@@ -60,10 +64,13 @@ public record JudgedAnswer(
 
     @Override
     public void write(BinaryWriter writer) {
+        // One marker alone means mayFollowReveal.
         if (getProtocolVersion() >= NodeProtocol.VERSION_5) {
+            writer.writeExtensionMarker();
+        }
+        if (getProtocolVersion() >= NodeProtocol.VERSION_6) {
             writer.writeExtensionMarker().writeByte(disturbanceMask << 1 | (mayFollowReveal ? 1 : 0));
         }
-
         writer.writeValue(answer).writeEnum(refusal).writeValue(evidence);
     }
 }

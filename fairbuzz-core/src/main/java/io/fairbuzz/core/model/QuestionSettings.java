@@ -204,7 +204,10 @@ public record QuestionSettings(
 
     /** Returns the protocol version that a reader of these settings needs. */
     public int getProtocolVersion() {
-        return withholding == null && scoring.equals(Scoring.DEFAULT) ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+        if (awaitsRelease() || !scoring.equals(Scoring.DEFAULT)) {
+            return NodeProtocol.VERSION_6;
+        }
+        return withholding == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
     }
 
     /** Returns about the most heap that a replica needs for these settings, as if each list element had its maximum size. */

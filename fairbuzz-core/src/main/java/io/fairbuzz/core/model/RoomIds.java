@@ -81,7 +81,7 @@ public final class RoomIds {
 
     /** Returns the protocol version that a node needs to parse {@code roomId}. */
     public static int getProtocolVersion(String roomId) {
-        return parseNamespace(roomId) == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
+        return isVisible(roomId) && parseNamespace(roomId) == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_6;
     }
 
     /** Returns the shard of {@code roomId}, or -1 if it is not a room ID. */

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** How a question is graded. {@code points} is null unless it counts in the standings. If {@code revealed}, its ruling frames have a {@link Reveal}. */
 public record Scoring(Grading grading, @Nullable Points points, boolean revealed) implements Encodable {
-    /** The only value before protocol version 5. */
+    /** The only value before protocol version 6. */
     public static final Scoring DEFAULT = new Scoring(Grading.EXACT, null, false);
 
     public Scoring(Grading grading, @Nullable Points points) {

@@ -239,7 +239,7 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** The gateway sent no prompt of {@code question} before {@code sentEarliest}, on the primary's clock. Needs protocol version 5. */
+    /** The gateway sent no prompt of {@code question} before {@code sentEarliest}, on the primary's clock. Needs protocol version 6. */
     record ReportFirstPrompt(int handle, int question, long sentEarliest) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
@@ -249,7 +249,7 @@ public sealed interface GatewayMessage extends Encodable {
 
     /**
      * Follows a replayed {@link Join}. The primary of the previous term opened {@code question}, and sent it to no gateway before
-     * {@code startedEarliest}, on the receiver's clock. Needs protocol version 5.
+     * {@code startedEarliest}, on the receiver's clock. Needs protocol version 6.
      */
     record ReportFanOut(int handle, int question, long startedEarliest) implements GatewayMessage {
         @Override
@@ -282,12 +282,17 @@ public sealed interface GatewayMessage extends Encodable {
     /**
      * The connection's liveness has changed. Needs protocol version 5.
      *
+     * @param question that of the last {@link PrimaryMessage.Probe}
      * @param confirmedRuling the last question whose ruling the client is known to have received here, or 0
      */
-    record ReportLiveness(int handle, Liveness liveness, int confirmedRuling) implements GatewayMessage {
+    record ReportLiveness(int handle, Liveness liveness, int question, int confirmedRuling) implements GatewayMessage {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(132).writeNumber(handle).writeEnum(liveness).writeNumber(confirmedRuling);
+            writer.writeByte(132)
+                    .writeNumber(handle)
+                    .writeEnum(liveness)
+                    .writeNumber(question)
+                    .writeNumber(confirmedRuling);
         }
     }
 
@@ -334,7 +339,9 @@ public sealed interface GatewayMessage extends Encodable {
             case 235 -> new ReportFirstPrompt(reader.readInt(), reader.readInt(), reader.readLong());
             case 236 -> new ReportFanOut(reader.readInt(), reader.readInt(), reader.readLong());
             case 131 -> new Promote(reader.readInt());
-            case 132 -> new ReportLiveness(reader.readInt(), reader.readEnum(Liveness.values()), reader.readInt());
+            case 132 ->
+                new ReportLiveness(
+                        reader.readInt(), reader.readEnum(Liveness.values()), reader.readInt(), reader.readInt());
             case 133 -> new ReportScriptRoundTrip(reader.readInt(), reader.readLong());
             default -> throw reader.createTagError(GatewayMessage.class);
         };

@@ -55,7 +55,7 @@ public sealed interface GatewayPacket extends Encodable {
     }
 
     /**
-     * Tells a replica that clients of this gateway have extended timeouts. Needs protocol version 5.
+     * Tells a replica that clients of this gateway have extended timeouts. Needs protocol version 6.
      *
      * @param pingExtensionMicros by how much the node's longest ping interval exceeds the usual maximum
      * @param soleConnectionExtensionMicros the same for a player without a standby, which only an overload raises above 0

@@ -219,7 +219,7 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
-    /** Follows a log record of protocol version 5, so every gateway reads it. */
+    /** Follows a log record of protocol version 6, so every gateway reads it. */
     record Standings(StandingsSummary summary, List<Standing> top, List<StandingRecipient> recipients)
             implements PrimaryMessage {
         @Override
@@ -237,7 +237,7 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
-    /** Follows a log record of protocol version 5, so every gateway reads it. */
+    /** Follows a log record of protocol version 6, so every gateway reads it. */
     record Message(HostMessage message, List<Integer> handles) implements PrimaryMessage {
         @Override
         public void write(BinaryWriter writer) {
@@ -257,13 +257,18 @@ public sealed interface PrimaryMessage extends Encodable {
     /**
      * Has the gateway ping the connection, and report its next frame or its timeout. Needs protocol version 5.
      *
+     * @param question the open question of a primary of release 0.5.0, which needs a timeout for each question; otherwise 0
      * @param superseded whether the client has joined anew, and may have abandoned this standby. Its timeouts then prove nothing
      *     until its next frame
      */
-    record Probe(int handle, boolean superseded) implements PrimaryMessage {
+    record Probe(int handle, int question, boolean superseded) implements PrimaryMessage {
+        public Probe(int handle, boolean superseded) {
+            this(handle, 0, superseded);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(130).writeNumber(handle).writeBoolean(superseded);
+            writer.writeByte(130).writeNumber(handle).writeNumber(question).writeBoolean(superseded);
         }
     }
 
@@ -275,7 +280,7 @@ public sealed interface PrimaryMessage extends Encodable {
         }
     }
 
-    /** Tells a main connection whether its player has a responsive standby. A join starts without one. Needs protocol version 5. */
+    /** Tells a main connection whether its player has a responsive standby. A join starts without one. Needs protocol version 6. */
     record StandbyState(int handle, boolean available) implements PrimaryMessage {
         @Override
         public void write(BinaryWriter writer) {
@@ -301,7 +306,7 @@ public sealed interface PrimaryMessage extends Encodable {
             case 57 -> new RequestPings();
             case 70 -> new Media(MediaAnnouncement.read(reader), reader.readList(BinaryReader::readInt));
             case 235 -> new Message(HostMessage.read(reader), reader.readList(BinaryReader::readInt));
-            case 130 -> new Probe(reader.readInt(), reader.readBoolean());
+            case 130 -> new Probe(reader.readInt(), reader.readInt(), reader.readBoolean());
             case 131 -> new Progress(reader.readString(), WaitProgress.read(reader));
             case 140 -> new StandbyState(reader.readInt(), reader.readBoolean());
             case 220 ->

@@ -5,6 +5,7 @@ import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.AnswerEvidence;
+import io.fairbuzz.core.model.Disturbance;
 import io.fairbuzz.core.model.Durations;
 import io.fairbuzz.core.model.ProbeEvidence;
 
@@ -13,7 +14,7 @@ import io.fairbuzz.core.model.ProbeEvidence;
  *
  * @param maxRoundTripMicros {@link Durations#UNKNOWN} if the player may have had the prompt earlier on another connection
  * @param resumed whether the connection joined after the question had opened
- * @param disturbanceMask the {@link Disturbance}s of the connection after the prompt. Release 0.4.0 reads this byte as a boolean
+ * @param disturbanceMask the {@link Disturbance}s of the connection after the prompt. It is 0 or 1 before protocol version 6
  * @param gatewayDelayMicros from the gateway's first prompt of the question to this connection's
  * @param fanOutDelayMicros the longest possible time from the start of the primary's fan-out to this connection's prompt.
  *     It is {@link Durations#UNKNOWN} before protocol version 3, which encodes none of the last three fields
@@ -133,7 +134,25 @@ public record AnswerTiming(
 
     /** Returns the {@link io.fairbuzz.core.model.JudgedAnswer#disturbanceMask} that {@code protocolVersion} can log. */
     public int collectDisturbances(AnswerContext context, int protocolVersion) {
-        return protocolVersion >= NodeProtocol.VERSION_5 ? disturbanceMask | context.disturbanceMask() : 0;
+        return protocolVersion >= NodeProtocol.VERSION_6 ? disturbanceMask | context.disturbanceMask() : 0;
+    }
+
+    /** Returns this timing without the causes of disturbances, unless {@code protocolVersion} has them. */
+    public AnswerTiming limitToVersion(int protocolVersion) {
+        return protocolVersion >= NodeProtocol.VERSION_6 || disturbanceMask == 0
+                ? this
+                : new AnswerTiming(
+                        maxRoundTripMicros,
+                        minRoundTripMicros,
+                        predictedDelayMicros,
+                        allowanceMicros,
+                        stoppedMicros,
+                        probes,
+                        resumed,
+                        Disturbance.UNKNOWN.toMask(true),
+                        gatewayDelayMicros,
+                        fanOutDelayMicros,
+                        promptStalled);
     }
 
     /** Returns whether the round trip is known and at least {@code reactionMicros}. */

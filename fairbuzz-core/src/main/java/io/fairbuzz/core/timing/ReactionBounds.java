@@ -17,7 +17,7 @@ public final class ReactionBounds {
     /** Firefox's {@code resistFingerprinting} moves each of two timestamps by up to 16.667 ms. An overstated time gains no rank. */
     private static final long MAX_ROUNDING_MICROS = 34_000;
 
-    private static final long VERSION_4_MAX_ROUNDING_MICROS = 20_000;
+    private static final long VERSION_5_MAX_ROUNDING_MICROS = 20_000;
 
     private ReactionBounds() {}
 
@@ -51,9 +51,9 @@ public final class ReactionBounds {
         return exceedsRoundTrip(reactionMicros, maxRoundTripMicros, MAX_ROUNDING_MICROS);
     }
 
-    /** Applies the lower tolerance of protocol versions up to 4, whose records must keep their effect. */
-    public static boolean exceedsRoundTripOfVersion4(long reactionMicros, AnswerEvidence evidence) {
-        return exceedsRoundTrip(reactionMicros, evidence.maxRoundTripMicros(), VERSION_4_MAX_ROUNDING_MICROS);
+    /** Applies the lower tolerance of protocol versions up to 5, whose records must keep their effect. */
+    public static boolean exceedsRoundTripOfVersion5(long reactionMicros, AnswerEvidence evidence) {
+        return exceedsRoundTrip(reactionMicros, evidence.maxRoundTripMicros(), VERSION_5_MAX_ROUNDING_MICROS);
     }
 
     private static boolean exceedsRoundTrip(long reactionMicros, long maxRoundTripMicros, long roundingMicros) {

@@ -3,6 +3,7 @@ package io.fairbuzz.core.log;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Replays the logs that {@code tools/log-fixture} took from releases 0.3.0 to 0.5.0. Each record must have the effect, and each snapshot the
+ * Replays the logs that {@code tools/log-fixture} took from releases 0.3.0 to 0.6.0. Each record must have the effect, and each snapshot the
  * bytes, that it had there, or replicas diverge in an upgrade. An entry whose apply threw there must apply.
  */
 class ReleasedLogTest {
@@ -27,6 +28,7 @@ class ReleasedLogTest {
 
     private static final Path FORMAT_4_FIXTURE_FILE = Path.of("src/test/resources/release-0.4.0-logs.txt.gz");
     private static final Path FORMAT_5_FIXTURE_FILE = Path.of("src/test/resources/release-0.5.0-logs.txt.gz");
+    private static final Path FORMAT_6_FIXTURE_FILE = Path.of("src/test/resources/release-0.6.0-logs.txt.gz");
 
     enum ActionAfterEntry {
         NONE,
@@ -55,6 +57,7 @@ class ReleasedLogTest {
         List<List<AppliedEntry>> histories = new ArrayList<>(readHistories(FIXTURE_FILE));
         histories.addAll(readHistories(FORMAT_4_FIXTURE_FILE));
         histories.addAll(readHistories(FORMAT_5_FIXTURE_FILE));
+        histories.addAll(readHistories(FORMAT_6_FIXTURE_FILE));
         for (int historyIndex = 0; historyIndex < histories.size(); historyIndex++) {
             List<AppliedEntry> history = histories.get(historyIndex);
             int lastAppliedIndex = history.size() - (history.getLast().hasThrown() ? 2 : 1);
@@ -123,8 +126,24 @@ class ReleasedLogTest {
     }
 
     @Test
-    void formatFiveFixtureAppliesEveryNewRecordType() throws IOException {
-        assertThat(listEffectiveTypes(FORMAT_5_FIXTURE_FILE))
+    void formatFiveFixtureHoldsEveryRecordOfProtocolFive() throws IOException {
+        assertThat(readHistories(FORMAT_5_FIXTURE_FILE).stream()
+                        .flatMap(List::stream)
+                        .flatMap(entry -> LogEntry.decode(entry.getBytes()).records().stream())
+                        .filter(record -> record.getProtocolVersion() > NodeProtocol.VERSION_4))
+                .allMatch(record -> record.getProtocolVersion() == NodeProtocol.VERSION_5)
+                .<Class<?>>map(LogRecord::getClass)
+                .contains(
+                        LogRecord.OpenQuestion.class,
+                        LogRecord.BindAnswer.class,
+                        LogRecord.Ruling.class,
+                        LogRecord.ReleaseRuling.class,
+                        LogRecord.ContinuePlayerErasure.class);
+    }
+
+    @Test
+    void formatSixFixtureAppliesEveryNewRecordType() throws IOException {
+        assertThat(listEffectiveTypes(FORMAT_6_FIXTURE_FILE))
                 .contains(LogRecord.ShowRecord.class.getPermittedSubclasses())
                 .contains(
                         LogRecord.ReleaseRuling.class,

@@ -104,7 +104,7 @@ class JoinCodeTest {
 
         state.applyRecord(new LogRecord.StartPlayerErasure(ROOM, "Sam"));
         assertThat(state.applyRecord(addition)).isFalse();
-        state.applyRecord(new LogRecord.ContinuePlayerErasure(ROOM, "Sam", true, true));
+        state.applyRecord(new LogRecord.ContinuePlayerErasure(ROOM, "Sam", true, true, true));
         assertThat(state.applyRecord(addition)).isTrue();
     }
 

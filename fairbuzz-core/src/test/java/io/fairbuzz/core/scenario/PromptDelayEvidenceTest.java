@@ -87,7 +87,7 @@ class PromptDelayEvidenceTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"4, true", "5, false"})
+    @CsvSource({"4, true", "5, true", "6, false"})
     void pauseOfANodeIsAFailoverOnlyWithoutItsCause(int protocolVersion, boolean expectedFailover) {
         shard.protocolVersion = protocolVersion;
         shard.openQuestion(1, 10_000);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param showId set on a show's events, and on those of a room's part in a show's question
  * @param judgementsMayBeMissing as in {@link Outcome}; set on the judgements and the closing that follow a restore
  * @param actor the ID of the API key that judged, closed or deleted; null if the service acted by itself
- * @param time when the event entered the feed, in RFC 3339 format; null, like {@code actor}, before release 0.5.0
+ * @param time when the event entered the feed, in RFC 3339 format; null, like {@code actor}, before release 0.6.0
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record FeedEvent(

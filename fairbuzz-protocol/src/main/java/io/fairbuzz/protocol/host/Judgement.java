@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  * @param sequence counts from 1 in each question
  * @param kind {@code void}, {@code disqualification} or {@code regrade}
  * @param digest the ruling's; null while the question is open, which has no outcome yet
- * @param actor the ID of the API key; null before release 0.5.0, and in a room's copy of a show's judgement
+ * @param actor the ID of the API key; null before release 0.6.0, and in a room's copy of a show's judgement
  * @param answerKey null except in a regrade
- * @param time in RFC 3339 format; null before release 0.5.0
+ * @param time in RFC 3339 format; null before release 0.6.0
  */
 public record Judgement(
         String roomId,

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateWinners the late answers that beat {@code winner}
  * @param judgementsMayBeMissing whether the room was open in a restored backup, after which it may have had further judgements
  * @param maxPossibleGainMs the most by which the winner can have understated their reaction time; null if there is no bound
- * @param marginMs from the winner to the next correct answer; null without a winner, and in a ruling before release 0.5.0
+ * @param marginMs from the winner to the next correct answer; null without a winner, and in a ruling before release 0.6.0
  */
 public record Outcome(
         String roomId,

@@ -51,10 +51,10 @@ record KeyRoutes(ClientSecurity security, ClusterView cluster, ClusterAdmin admi
         return admin.confirmMap()
                 .thenComposeAsync(
                         _ -> {
-                            if (cluster.getProtocolVersion() < NodeProtocol.VERSION_5) {
+                            if (cluster.getProtocolVersion() < NodeProtocol.VERSION_6) {
                                 throw new ApiException(
                                         ErrorCode.UPGRADE_INCOMPLETE,
-                                        "a revocation needs release 0.5.0 on every member; remove the key from client.keys_file on every node");
+                                        "a revocation needs release 0.6.0 on every member; remove the key from client.keys_file on every node");
                             }
                             return admin.revokeKey(keyId, findSecretHash(keyId));
                         },

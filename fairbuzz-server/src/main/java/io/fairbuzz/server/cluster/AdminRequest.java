@@ -32,9 +32,9 @@ record AdminRequest(
         ISSUE_FENCING_TOKEN,
         DRAIN,
         CANCEL_DRAIN,
-        /** Answered with a map version once that has the revocation, and before that without one. Needs protocol version 5. */
+        /** Answered with a map version once that has the revocation, and before that without one. Needs protocol version 6. */
         REVOKE_KEY,
-        /** Answered once the node's map has every change that was committed before. Needs protocol version 5. */
+        /** Answered once the node's map has every change that was committed before. Needs protocol version 6. */
         REFRESH_MAP
     }
 

@@ -23,7 +23,7 @@ class BackupRoutesTest {
 
         server.cluster.raiseProtocolVersion();
 
-        assertThat(exportPageVersion()).isEqualTo(5);
+        assertThat(exportPageVersion()).isEqualTo(6);
     }
 
     @Test

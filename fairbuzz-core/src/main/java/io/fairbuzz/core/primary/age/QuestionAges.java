@@ -125,7 +125,7 @@ public final class QuestionAges {
         } else if (record instanceof LogRecord.OpenQuestion open) {
             QuestionAge age = QuestionAge.createInherited(loggedReading, now, !replayed);
             // A replayed opening may precede the upgrade.
-            if (!replayed && environment.getProtocolVersion() >= NodeProtocol.VERSION_5) {
+            if (!replayed && environment.getProtocolVersion() >= NodeProtocol.VERSION_6) {
                 age.promptDelays().startRejoinTracking();
             }
             agesByRoom.put(open.roomId(), age);

@@ -255,7 +255,7 @@ public final class CommitPipeline {
         long now = environment.readClock();
         entryRate.addCost(getPacedIntervalMicros(), now);
         lastAppendedAt = now;
-        byte[] bytes = environment.getProtocolVersion() >= NodeProtocol.VERSION_5
+        byte[] bytes = environment.getProtocolVersion() >= NodeProtocol.VERSION_6
                 ? LogEntry.prependTime(entry.toByteArray(), environment.readEpochMillis())
                 : entry.toByteArray();
         uncommitted.add(new AppendedEntry(proposedCount, now, ByteBuffer.wrap(bytes), openEntryRecords));

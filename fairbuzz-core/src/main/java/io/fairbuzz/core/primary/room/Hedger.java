@@ -1,5 +1,7 @@
 package io.fairbuzz.core.primary.room;
 
+import io.fairbuzz.core.codec.NodeProtocol;
+import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.primary.roster.Attachment;
 import io.fairbuzz.core.primary.roster.Player;
 import io.fairbuzz.core.primary.roster.Roster;
@@ -10,12 +12,18 @@ import java.util.function.BiConsumer;
 /** Probes the connections of a room's silent players, and lets their standbys stand in for the main connections. */
 final class Hedger {
     private final Roster roster;
+    private final ReplicaEnvironment environment;
     private final ServiceClock clock;
     private final BiConsumer<Player, Attachment> subscribeStandby;
 
     /** {@code subscribeStandby} sends a standby the rulings that it may lack, and the open question. */
-    Hedger(Roster roster, ServiceClock clock, BiConsumer<Player, Attachment> subscribeStandby) {
+    Hedger(
+            Roster roster,
+            ReplicaEnvironment environment,
+            ServiceClock clock,
+            BiConsumer<Player, Attachment> subscribeStandby) {
         this.roster = roster;
+        this.environment = environment;
         this.clock = clock;
         this.subscribeStandby = subscribeStandby;
     }
@@ -60,7 +68,9 @@ final class Hedger {
      * @param renewed whether earlier probes do not suffice
      */
     void sendDueProbes(Player player, boolean renewed) {
-        announceStandby(player);
+        if (environment.getProtocolVersion() >= NodeProtocol.VERSION_6) {
+            announceStandby(player);
+        }
         if (player.spectator || player.removed || !roster.policy.startProbes(player.wait, renewed, clock.readClock())) {
             return;
         }

@@ -104,7 +104,7 @@ public final class PrimaryRoom {
         this.storedRoster = archive.getRoster();
         this.announcements = new RoomAnnouncements(roster, archive.getRooms(), environment, timers);
         this.tokenExpiries = new TokenExpiries(roster);
-        this.hedger = new Hedger(roster, clock, this::queueWelcome);
+        this.hedger = new Hedger(roster, environment, clock, this::queueWelcome);
         this.pipeline = pipeline;
         this.environment = environment;
         this.clock = clock;

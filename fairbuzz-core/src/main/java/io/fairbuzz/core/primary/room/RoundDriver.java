@@ -164,7 +164,7 @@ final class RoundDriver {
 
     /** A join's welcome awaits the commit of this record, so a later primary knows of every prompt that follows it. */
     private void recordRejoin(Player player) {
-        if (round.recordRejoin(player.id) && environment.getProtocolVersion() >= NodeProtocol.VERSION_5) {
+        if (round.recordRejoin(player.id) && environment.getProtocolVersion() >= NodeProtocol.VERSION_6) {
             pipeline.proposeRecord(new LogRecord.MarkRejoin(roster.roomId, number, player.id));
         }
     }
@@ -326,13 +326,8 @@ final class RoundDriver {
     void proposeRuling(CloseEvidence.Reason reason, int missingCount, long now) {
         Ranking ranking = round.buildRanking(reason);
         proposedRanking = ranking;
-        LogRecord.Ruling ruling = environment.getProtocolVersion() >= NodeProtocol.VERSION_5
-                ? round.createRuling(ranking, missingCount, now, getDisturbanceMask())
-                : round.createRuling(
-                        ranking,
-                        CloseEvidence.UNKNOWN_COUNT,
-                        now,
-                        Disturbance.UNKNOWN.toMask(getDisturbanceMask() != 0));
+        LogRecord.Ruling ruling =
+                round.createRuling(ranking, missingCount, now, getDisturbanceMask(), environment.getProtocolVersion());
         pipeline.proposeDecision(ruling, () -> publishRuling(ranking, ruling.evidence()));
         pipeline.requestPacedCommit();
     }

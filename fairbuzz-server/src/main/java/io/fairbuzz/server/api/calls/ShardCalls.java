@@ -44,7 +44,7 @@ public final class ShardCalls {
     /** Returns the ID of the request's key, or null while some member cannot store it. */
     @Nullable
     String findActor(ApiRequest request) {
-        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_5
+        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_6
                 ? request.getKey().id()
                 : null;
     }

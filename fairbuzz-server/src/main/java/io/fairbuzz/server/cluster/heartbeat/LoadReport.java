@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param lag null if the node has had no burst of answers recently
  * @param logSyncMillis the recent duration of a durable log write
  * @param delayingJoins whether a join would wait at this moment
- * @param capacity null from release 0.4.0
+ * @param capacity null before release 0.6.0
  */
 public record LoadReport(
         boolean acceptingPlayers,

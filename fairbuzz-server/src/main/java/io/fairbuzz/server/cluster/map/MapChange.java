@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainWriteIds the same for {@link ClusterMap#drainWriteIds}
  * @param endpointLeases replaces {@link ClusterMap#endpointLeases} in the same way
  * @param founderAddresses replaces {@link ClusterMap#founderAddresses} in the same way; null before release 0.5.0
- * @param shardsPerNode see {@link ClusterMap#shardsPerNode}; 0 before release 0.5.0
+ * @param shardsPerNode see {@link ClusterMap#shardsPerNode}; 0 before release 0.6.0
  * @param revokedKeys is added to {@link ClusterMap#revokedKeys}; null for none
  */
 public record MapChange(

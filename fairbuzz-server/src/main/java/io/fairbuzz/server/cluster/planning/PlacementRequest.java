@@ -10,7 +10,7 @@ import java.util.Objects;
  * @param expectedPlayerCount 0 if unknown
  * @param nextShardId that of the sender's map, which lacks this shard and all later ones
  * @param roomUpdates sent here too, because a show creates thousands of rooms between two heartbeats
- * @param preferredShardIds limits the choice if any of them takes new rooms; null from release 0.4.0
+ * @param preferredShardIds limits the choice if any of them takes new rooms; null before release 0.6.0
  */
 public record PlacementRequest(
         int expectedPlayerCount, int nextShardId, List<RoomUpdate> roomUpdates, List<Integer> preferredShardIds) {

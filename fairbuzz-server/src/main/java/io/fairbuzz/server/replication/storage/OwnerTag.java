@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -23,7 +24,10 @@ public final class OwnerTag {
     private static final String SNAPSHOT_FILE_NAME = "__owner";
 
     /** Beside the log directory, in which release 0.4.0 expects only segments. */
-    private static final String UNTAGGED_LIST_FILE_NAME = "untagged-segments-v1";
+    private static final String UNTAGGED_LIST_FILE_NAME = "untagged-segments-v2";
+
+    /** Of release 0.5.0, which lists only the segments' names, and reads them again after a rollback. */
+    private static final String UNTAGGED_NAMES_FILE_NAME = "untagged-segments-v1";
 
     private static final String TAGGED_SNAPSHOTS_FILE_NAME = "tagged-snapshots-v1";
 
@@ -99,6 +103,7 @@ public final class OwnerTag {
         checksumsBySegment.forEach((segment, checksums) ->
                 checksumsByName.put(segment.getFileName().toString(), checksums));
         if (!Files.exists(listFile)) {
+            verifyUntaggedNames(checksumsByName);
             ChecksummedFile.writeJson(listFile, new UntaggedSegments(checksumsByName));
             return;
         }
@@ -108,6 +113,19 @@ public final class OwnerTag {
             int mismatchIndex =
                     Arrays.mismatch(segment.getValue(), ownChecksumsByName.getOrDefault(segment.getKey(), new int[0]));
             if (mismatchIndex >= 0 && mismatchIndex < segment.getValue().length) {
+                throw createUntaggedFileError(logDirectory.resolve(segment.getKey()));
+            }
+        }
+    }
+
+    private void verifyUntaggedNames(Map<String, int[]> checksumsByName) throws IOException {
+        Path namesFile = logDirectory.resolveSibling(UNTAGGED_NAMES_FILE_NAME);
+        if (!Files.exists(namesFile)) {
+            return;
+        }
+        List<String> ownNames = List.of(ChecksummedFile.readJson(namesFile, String[].class));
+        for (Map.Entry<String, int[]> segment : checksumsByName.entrySet()) {
+            if (segment.getValue().length > 0 && !ownNames.contains(segment.getKey())) {
                 throw createUntaggedFileError(logDirectory.resolve(segment.getKey()));
             }
         }

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.replication.raft.RaftNode;
+import io.fairbuzz.server.storage.ChecksummedFile;
 import io.fairbuzz.server.storage.Directories;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -133,6 +134,25 @@ class SegmentedLogStorageTest {
 
         assertThat(storage.getLastLogIndex()).isEqualTo(2);
         assertThat(fatalErrors).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void untaggedSegmentOpensOnlyIfRelease5HasListedIt(boolean listed) throws IOException {
+        appendBatch(1, 3);
+        Path logDirectory = claimLogDirectory();
+        copyUntaggedSegments(logDirectory);
+        List<String> names = Directories.listFiles(logDirectory).stream()
+                .map(file -> file.getFileName().toString())
+                .filter(name -> listed && name.endsWith(LogSegment.FILE_SUFFIX))
+                .toList();
+        Path namesFile = logDirectory.resolveSibling("untagged-segments-v1");
+        ChecksummedFile.writeJson(namesFile, names);
+
+        reopenOwnedLog(logDirectory);
+
+        assertThat(fatalErrors.isEmpty()).isEqualTo(listed);
+        assertThat(ChecksummedFile.readJson(namesFile, String[].class)).containsExactlyElementsOf(names);
     }
 
     private Path claimLogDirectory() throws IOException {
