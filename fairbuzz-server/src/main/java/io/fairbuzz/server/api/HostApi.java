@@ -146,7 +146,7 @@ public final class HostApi implements AutoCloseable {
         routes.addAll(new ArchiveRoutes(shards, cluster).getRoutes());
         routes.addAll(new KeyRoutes(security, cluster, admin, workers).getRoutes());
         security.setRevocationSource(cluster::getRevokedKeys);
-        routes.addAll(new PageRoutes(workers).getRoutes());
+        routes.addAll(new PageRoutes(cluster::getProtocolVersion, workers).getRoutes());
         Gauge.builder("fairbuzz.ready", () -> health.isReady().getAsBoolean() ? 1 : 0)
                 .description("1 if the node is ready, else 0")
                 .register(registry);

@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.api.http.ApiException;
 import io.fairbuzz.server.api.http.ApiRequest;
 import io.fairbuzz.server.api.http.ContentNegotiation;
@@ -21,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 
 /** The browser pages and the SDK, served from the jar, and the QR codes that the host page shows. */
@@ -30,19 +31,27 @@ final class PageRoutes {
 
     private final Executor workers;
 
-    PageRoutes(Executor workers) {
+    private final IntSupplier protocolVersion;
+
+    /** {@code protocolVersion} supplies the cluster's. */
+    PageRoutes(IntSupplier protocolVersion, Executor workers) {
+        this.protocolVersion = protocolVersion;
         this.workers = workers;
     }
 
     List<Route> getRoutes() {
         return List.of(
-                createFileRoute("/", HttpResponseStatus.OK, _ -> "pages/host.html"),
-                createFileRoute("/host", HttpResponseStatus.OK, _ -> "pages/host.html"),
-                createFileRoute("/play", HttpResponseStatus.OK, _ -> "pages/play.html"),
-                createFileRoute("/cluster", HttpResponseStatus.OK, _ -> "pages/cluster.html"),
-                createFileRoute(Router.NOT_FOUND_PATH, HttpResponseStatus.NOT_FOUND, _ -> "pages/not-found.html"),
-                createFileRoute("/sdk/{file}", HttpResponseStatus.OK, PageRoutes::getSdkFilePath),
-                createFileRoute("/openapi.yaml", HttpResponseStatus.OK, _ -> "docs/openapi.yaml"),
+                createFileRoute("/", HttpResponseStatus.OK, "pages/host.html"),
+                createFileRoute("/host", HttpResponseStatus.OK, "pages/host.html"),
+                createFileRoute("/play", HttpResponseStatus.OK, "pages/play.html"),
+                createFileRoute("/cluster", HttpResponseStatus.OK, "pages/cluster.html"),
+                createFileRoute(Router.NOT_FOUND_PATH, HttpResponseStatus.NOT_FOUND, "pages/not-found.html"),
+                new Route(
+                        HttpMethod.GET,
+                        "/sdk/{file}",
+                        Scope.PUBLIC,
+                        request -> CompletableFuture.supplyAsync(() -> createSdkResponse(request), workers)),
+                createFileRoute("/openapi.yaml", HttpResponseStatus.OK, "docs/openapi.yaml"),
                 new Route(
                                 HttpMethod.POST,
                                 "/v1/qr-codes",
@@ -51,22 +60,35 @@ final class PageRoutes {
                         .allowNamespaces());
     }
 
-    private Route createFileRoute(
-            String pathTemplate, HttpResponseStatus status, Function<ApiRequest, String> fileSelector) {
+    private Route createFileRoute(String pathTemplate, HttpResponseStatus status, String filePath) {
         return new Route(
                 HttpMethod.GET,
                 pathTemplate,
                 Scope.PUBLIC,
                 request -> CompletableFuture.supplyAsync(
-                        () -> createFileResponse(fileSelector.apply(request), status, request.negotiation()), workers));
+                        () -> createFileResponse(filePath, status, request.negotiation()), workers));
     }
 
-    private static String getSdkFilePath(ApiRequest request) {
+    /**
+     * Before protocol version 6, a node's {@code index.js} imports the other modules, which must be of its release. While
+     * such a node may exist, a redirect to the same URL repeats their requests until the load balancer chooses it.
+     */
+    private FullHttpResponse createSdkResponse(ApiRequest request) {
         String fileName = request.getPathParameter("file");
+        String path = "sdk/" + fileName;
         if (!MODULE_NAME.matcher(fileName).matches()) {
-            throw createMissingFileError("sdk/" + fileName);
+            throw createMissingFileError(path);
         }
-        return "sdk/" + fileName;
+        if (path.equals(StaticFile.SDK_PATH) || protocolVersion.getAsInt() >= NodeProtocol.VERSION_6) {
+            return createFileResponse(path, HttpResponseStatus.OK, request.negotiation());
+        }
+        FullHttpResponse redirect = Responses.createResponse(
+                HttpResponseStatus.TEMPORARY_REDIRECT, HttpHeaderValues.TEXT_PLAIN, new byte[0]);
+        redirect.headers()
+                .set(HttpHeaderNames.LOCATION, fileName)
+                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+        return redirect;
     }
 
     private static FullHttpResponse createFileResponse(

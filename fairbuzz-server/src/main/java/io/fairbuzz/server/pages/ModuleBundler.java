@@ -1,5 +1,8 @@
 package io.fairbuzz.server.pages;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,8 +34,12 @@ final class ModuleBundler {
     /** In evaluation order. */
     private final Map<String, String> definitionsByPath = new LinkedHashMap<>();
 
-    private ModuleBundler(UnaryOperator<String> sourceReader) {
+    /** Safari can run the importers of a module with a top-level await too early, so a library has none. */
+    private final boolean allowsAwait;
+
+    private ModuleBundler(UnaryOperator<String> sourceReader, boolean allowsAwait) {
         this.sourceReader = sourceReader;
+        this.allowsAwait = allowsAwait;
     }
 
     /**
@@ -41,9 +48,24 @@ final class ModuleBundler {
      * @throws IllegalArgumentException if a module is part of a cycle, or has an unsupported import or export
      */
     static String bundleModules(String entryPath, UnaryOperator<String> sourceReader) {
-        ModuleBundler bundler = new ModuleBundler(sourceReader);
-        bundler.addModule(entryPath);
-        return "const $modules = {};\n" + String.join("\n", bundler.definitionsByPath.values());
+        return new ModuleBundler(sourceReader, true).createScript(entryPath);
+    }
+
+    /** Like {@link #bundleModules}, with the exports of {@code entryPath}, which must consist of named re-exports. */
+    static String bundleLibrary(String entryPath, UnaryOperator<String> sourceReader) {
+        String names = MODULE_STATEMENT
+                .matcher(sourceReader.apply(entryPath))
+                .results()
+                .map(statement -> requireNonNull(statement.group("names"), statement.group()))
+                .collect(joining(","))
+                .replaceAll("\\w+ as |,(?=\\s*,)", "");
+        return new ModuleBundler(sourceReader, false).createScript(entryPath) + "\nexport const {" + names + "} = "
+                + formatReference(entryPath) + ";";
+    }
+
+    private String createScript(String entryPath) {
+        addModule(entryPath);
+        return "const $modules = {};\n" + String.join("\n", definitionsByPath.values());
     }
 
     private void addModule(String path) {
@@ -60,7 +82,7 @@ final class ModuleBundler {
                         statement -> Matcher.quoteReplacement(rewriteStatement(path, statement, exportedProperties)));
         definitionsByPath.put(
                 path,
-                formatReference(path) + " = await (async () => {\n" + body + "\nreturn {"
+                formatReference(path) + (allowsAwait ? " = await (async " : " = (") + "() => {\n" + body + "\nreturn {"
                         + String.join(", ", exportedProperties) + "};\n})();");
     }
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
 public record StaticFile(
         String contentType, String contentSecurityPolicy, String entityTag, byte[] content, byte[] gzipContent) {
+    /** Served as one module, so that a load balancer cannot mix the modules of two releases. */
+    public static final String SDK_PATH = "sdk/index.js";
+
     private static final String RESOURCE_DIRECTORY = "/web/";
     private static final int ENTITY_TAG_BYTES = 12;
     private static final Map<String, String> CONTENT_TYPES = Map.of(
@@ -41,7 +44,9 @@ public record StaticFile(
         }
         String extension = path.substring(path.lastIndexOf('.') + 1);
         if (!extension.equals("html")) {
-            return createFile(extension, readText(path), "default-src 'none'");
+            String text =
+                    path.equals(SDK_PATH) ? ModuleBundler.bundleLibrary(path, StaticFile::readText) : readText(path);
+            return createFile(extension, text, "default-src 'none'");
         }
         PageDocument page = PageDocument.assemblePage(path, StaticFile::readText);
         return createFile(extension, page.html(), page.contentSecurityPolicy());

@@ -56,7 +56,7 @@ class HostApiTest {
                         .filter(key -> !key.equals("parameters"))
                         .map(method -> method.toUpperCase(Locale.ROOT) + " " + path.getKey()))
                 .toList();
-        List<String> pageRoutes = new PageRoutes(Runnable::run)
+        List<String> pageRoutes = new PageRoutes(() -> 0, Runnable::run)
                 .getRoutes().stream()
                         .filter(route -> route.scope() == Scope.PUBLIC)
                         .map(HostApiTest::describeRoute)

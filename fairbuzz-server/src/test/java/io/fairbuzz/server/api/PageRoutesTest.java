@@ -3,6 +3,7 @@ package io.fairbuzz.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.api.http.ApiRequest;
 import io.fairbuzz.server.api.http.ContentNegotiation;
 import io.fairbuzz.server.api.http.Route;
@@ -88,8 +89,36 @@ class PageRoutesTest {
                 .isEqualTo(expectedCoding);
     }
 
+    @ParameterizedTest
+    @CsvSource({"4", "6"})
+    void servesSdkAsOneModule(int protocolVersion) {
+        assertThat(getSdkFile("index.js", protocolVersion).content().toString(UTF_8))
+                .containsPattern("export const \\{[^}]*joinRoom, Player")
+                .doesNotContain("from './", "= await (async");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 307, player.js", "5, 307, player.js", "6, 200,"})
+    void redirectsOtherSdkModulesDuringAnUpgrade(
+            int protocolVersion, int expectedStatus, @Nullable String expectedLocation) {
+        FullHttpResponse response = getSdkFile("player.js", protocolVersion);
+
+        assertThat(response.status().code()).isEqualTo(expectedStatus);
+        assertThat(response.headers().get("location")).isEqualTo(expectedLocation);
+        assertThat(response.headers().get("access-control-allow-origin")).isEqualTo("*");
+    }
+
+    private static FullHttpResponse getSdkFile(String fileName, int protocolVersion) {
+        return callRoute(protocolVersion, "/sdk/{file}", Map.of("file", fileName), "accept", "*/*");
+    }
+
     private static FullHttpResponse getPage(String path, String headerName, String... lines) {
-        Route route = new PageRoutes(Runnable::run)
+        return callRoute(NodeProtocol.VERSION_6, path, Map.of(), headerName, lines);
+    }
+
+    private static FullHttpResponse callRoute(
+            int protocolVersion, String path, Map<String, String> pathParameters, String headerName, String... lines) {
+        Route route = new PageRoutes(() -> protocolVersion, Runnable::run)
                 .getRoutes().stream()
                         .filter(candidate -> candidate.segments().equals(Route.splitPath(path)))
                         .findFirst()
@@ -97,7 +126,7 @@ class PageRoutesTest {
         ContentNegotiation negotiation =
                 ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, List.of(lines)));
         return route.handler()
-                .handleRequest(new ApiRequest(route, null, Map.of(), Map.of(), negotiation, new byte[0]))
+                .handleRequest(new ApiRequest(route, null, pathParameters, Map.of(), negotiation, new byte[0]))
                 .join();
     }
 }
