@@ -104,7 +104,7 @@ paths:
       summary: End a player's connections and release the seat
       parameters:
         - $ref: "#/components/parameters/FencingToken"
-      description: The token stays valid.
+      description: The token stays valid, for a new session.
       responses:
         "204": {description: The player is removed.}
         default: {$ref: "#/components/responses/Problem"}

@@ -10,6 +10,7 @@ import {
 import { ATTEMPT_TIMEOUT_MS, Connection } from './connection.js';
 import { EndpointProber } from './endpoint-prober.js';
 import { watchNetworkChanges } from './network-changes.js';
+import { isPrerendering } from './platform.js';
 import { Standby } from './standby.js';
 /** @import { ConnectionListener } from './connection.js' */
 /** @import { EndpointList } from './endpoint-list.js' */
@@ -37,7 +38,8 @@ const REPLY_TIMEOUT_MS = 1500;
 const MAX_REPLY_TIMEOUT_DOUBLINGS = 3;
 const SLOW_HANDSHAKE_MS = 600;
 
-const REMOVAL_REASONS = ['removed', 'banned', 'room_closed'];
+const EVICTION_REASONS = ['removed', 'banned'];
+const REMOVAL_REASONS = [...EVICTION_REASONS, 'room_closed'];
 
 /** @typedef {'left' | 'closed' | 'replaced' | 'unauthorized' | 'removed'} FinalState */
 /** @typedef {'connecting' | 'connected' | 'reconnecting' | FinalState} ConnectionState */
@@ -86,7 +88,7 @@ export class ConnectionPool {
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #dialTimer;
   /** @type {(() => boolean) | undefined} */
-  #isSuspended;
+  #isSuspended = isPrerendering;
   /** @type {ConnectionListener} */
   #connectionListener = {
     getReplyTimeoutMs: () => this.#getReplyTimeoutMs(),
@@ -115,8 +117,7 @@ export class ConnectionPool {
         if (message.type !== 'welcome') listener.onMessage(message, connection);
         this.#applyPolicy();
       },
-      // A token that has expired since the main connection's join does not end the session.
-      onClose: (code) => code === CLOSE_CODE_REPLACED && this.stop('replaced'),
+      onClose: (code, reason) => this.#handleStandbyClose(code, reason),
     });
     watchNetworkChanges(() => this.#reconnect(), this.#abortController.signal);
     // Firefox closes with 1001 before `pagehide`. Nodes of 0.3.0 would answer a new frame type with an error.
@@ -429,6 +430,19 @@ export class ConnectionPool {
     }
     if (code === CLOSE_CODE_REPLACED) this.stop('replaced');
     this.#handleLoss();
+  }
+
+  /**
+   * After an expired token or a closed room, the main connection may still be owed frames, so only it ends the session.
+   * @param {number} code
+   * @param {string} reason
+   */
+  #handleStandbyClose(code, reason) {
+    if (code === CLOSE_CODE_REPLACED) this.stop('replaced');
+    if (code === CLOSE_CODE_UNAUTHORIZED && EVICTION_REASONS.includes(reason)) {
+      this.closeReason = reason;
+      this.stop('removed');
+    }
   }
 
   /** @param {string} endpoint */

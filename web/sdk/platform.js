@@ -6,6 +6,17 @@ export function isPageHidden() {
   return globalThis.document?.hidden ?? false;
 }
 
+/** A prerendered page shares `localStorage` with the visible one, but its WebSockets do not connect. */
+export function isPrerendering() {
+  return Reflect.get(globalThis.document ?? {}, 'prerendering') === true;
+}
+
+/** @param {() => void} callback Runs now, or when the user opens this prerendered page. */
+export function runWhenActivated(callback) {
+  if (isPrerendering()) document.addEventListener('prerenderingchange', callback, { once: true });
+  else callback();
+}
+
 /** Returns whether an animation frame will show when a prompt appears. Otherwise timing starts when its listeners return. */
 export function expectsAnimationFrame() {
   return typeof requestAnimationFrame === 'function' && !isPageHidden();

@@ -1,7 +1,7 @@
 import { ConnectionPool } from './connection-pool.js';
 import { MediaPresenter } from './media-presenter.js';
 import { Outbox } from './outbox.js';
-import { generateSessionId, isPageHidden } from './platform.js';
+import { generateSessionId, isPageHidden, runWhenActivated } from './platform.js';
 import { listEarlierDeliveries, PromptCheckpoint } from './prompt-checkpoint.js';
 import { Round } from './round.js';
 import { updateSummary } from './round-summary.js';
@@ -65,6 +65,8 @@ export class Session {
   summary;
   #lastRuledQuestion = 0;
   #messageRevision = 0;
+  /** @type {{json: string, connection: Connection} | undefined} */
+  #lastProgress;
   /** The earliest question whose ruling concerns this session, or 0 before any prompt or ruling. */
   #firstQuestion = 0;
   /** @type {Map<number, number>} The highest `judgement_count` of each judged question. */
@@ -87,7 +89,11 @@ export class Session {
       },
       (message) => this.#pool.send(message),
     );
-    const hasLaterStart = recordSessionStart(getToken(), this.#sessionId);
+    let readLaterStart = () => false;
+    const hasLaterStart = () => readLaterStart();
+    runWhenActivated(() => {
+      if (!this.#pool?.isStopped) readLaterStart = recordSessionStart(getToken(), this.#sessionId);
+    });
     this.#isBehindNewerTab = () => isPageHidden() && hasLaterStart() && isLastSessionActive(getToken());
     if (!isSpectatorToken(getToken())) this.#checkpoint = new PromptCheckpoint(this.#sessionId, hasLaterStart);
     this.#pool = new ConnectionPool(
@@ -174,9 +180,7 @@ export class Session {
         if (this.#findRound(message.question)?.lowerCutoff(message.cutoff_us)) this.#emitEvent('cutoff', message);
         break;
       case 'progress':
-        if (message.question > this.#lastRuledQuestion && message.question >= (this.round?.question ?? 0)) {
-          this.#emitEvent('progress', message);
-        }
+        this.#handleProgress(message, connection);
         break;
       case 'receipt':
       case 'refusal':
@@ -224,6 +228,19 @@ export class Session {
     const submission = this.#store?.loadRound()?.submission;
     if (submission && !this.round) this.summary = updateSummary(this.summary, submission);
     if (isNew) this.#emitEvent('recap', recap);
+  }
+
+  /**
+   * One connection repeats a frame while the wait's clock is stopped. The same frame on another one is a copy.
+   * @param {Messages.Progress} progress
+   * @param {Connection} connection
+   */
+  #handleProgress(progress, connection) {
+    if (progress.question <= this.#lastRuledQuestion || progress.question < (this.round?.question ?? 0)) return;
+    const json = JSON.stringify(progress);
+    if (json === this.#lastProgress?.json && connection !== this.#lastProgress.connection) return;
+    this.#lastProgress = { json, connection };
+    this.#emitEvent('progress', progress);
   }
 
   /** @param {Messages.JudgedOutcome} judgement */

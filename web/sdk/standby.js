@@ -26,7 +26,7 @@ const MIN_JITTER = 0.2;
  * @property {() => boolean} isSettled
  * @property {(connection: Connection) => boolean} isOverdue
  * @property {(message: ServerMessage, connection: Connection) => void} onMessage
- * @property {(code: number) => void} onClose
+ * @property {(code: number, reason: string) => void} onClose
  */
 
 /** Keeps at most one standby connection beside a session's main one. scenarios/reconnect/README.md has the policy. */
@@ -168,11 +168,11 @@ export class Standby {
       getReplyTimeoutMs: this.#listener.getReplyTimeoutMs,
       onOpen: (connection) => connection.send({ ...this.#listener.createJoin(), standby: true, main_node: main.node }),
       onMessage: (connection, message) => this.#handleMessage(connection, message),
-      onClose: (connection, code) => {
+      onClose: (connection, code, reason) => {
         if (connection !== this.#connection) return;
         if (!connection.isOpen) this.#prober.recordFailure(url);
         this.#handleLoss(connection);
-        this.#listener.onClose(code);
+        this.#listener.onClose(code, reason);
       },
     });
   }

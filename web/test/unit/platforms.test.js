@@ -1,8 +1,9 @@
 import assert from 'node:assert/strict';
 import { getEventListeners } from 'node:events';
 import { test } from 'node:test';
+import { joinRoom } from '../../sdk/index.js';
 import { isSpectatorToken } from '../../sdk/seat-store.js';
-import { FakeBrowser } from './fake-browser.js';
+import { ENDPOINTS, FakeBrowser } from './fake-browser.js';
 /** @import { TestContext } from 'node:test' */
 
 const BROWSER_GLOBALS = ['addEventListener', 'crypto', 'CustomEvent', 'document', 'EventTarget', 'localStorage'];
@@ -106,3 +107,23 @@ test("a listener's exception is reported, and the other listeners still run", (c
   assert.equal(laterListener.mock.callCount(), 1);
   assert.throws(/** @type {() => void} */ (queueTask.mock.calls[0].arguments[0]), /from the listener/);
 });
+
+for (const isClosed of [false, true]) {
+  test(`a prerendered page replaces no session before its activation, isClosed=${isClosed}`, (context) => {
+    const browser = new FakeBrowser(context);
+    const claims = Buffer.from(JSON.stringify({ room_id: 'room', sub: 'ada' })).toString('base64url');
+    const options = { token: `header.${claims}.signature`, endpoints: ENDPOINTS };
+    const visible = joinRoom(options);
+    const page = Object.assign(new EventTarget(), { hidden: false, prerendering: true });
+    Object.assign(globalThis, { document: page });
+    const prerendered = joinRoom(options);
+    browser.advanceTime(1000);
+    assert.deepEqual([visible.state, browser.sockets.length], ['connecting', 1]);
+
+    if (isClosed) prerendered.close();
+    page.prerendering = false;
+    page.dispatchEvent(new Event('prerenderingchange'));
+    browser.advanceTime(100);
+    assert.deepEqual([visible.state, browser.sockets.length], isClosed ? ['connecting', 1] : ['replaced', 2]);
+  });
+}

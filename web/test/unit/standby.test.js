@@ -63,6 +63,13 @@ test('progress is reported only for the open question', (context) => {
   assert.deepEqual(events.progress, [progress]);
 });
 
+test('progress that arrives on two connections is reported once', (context) => {
+  const { events, socket, standby } = joinWithStandby(new FakeBrowser(context));
+  const progress = { type: 'progress', question: 1, responded_count: 3, player_count: 5, remaining_ms: 1500 };
+  for (const connection of [socket, standby, socket, standby]) connection.deliver(progress);
+  assert.deepEqual(events.progress, [progress, progress]);
+});
+
 const BALANCER_URL = 'ws://lb.test/v1/play';
 for (const [offeredUrl, expectedUrl] of [
   [ENDPOINTS[1], BALANCER_URL],

@@ -172,13 +172,27 @@ class PlayerSessionTest implements PlayerListener {
     }
 
     @Test
-    void playsOnAStandbyWithoutReconnectingAndReportsEachEventOnce() {
+    void reportsProgressFromTwoConnectionsOnce() {
+        FakeConnection standby = joinStandby();
+        var progress = new ServerMessage.Progress(1, 3, 5, 1500);
+        for (FakeConnection connection : List.of(first, standby, first, standby)) {
+            connection.listener.onMessage(progress);
+        }
+        assertThat(events).containsExactly(progress, progress);
+    }
+
+    private FakeConnection joinStandby() {
         first.listener.onMessage(new ServerMessage.Welcome("room", "player", List.of(), "a", false, "a", List.of("b")));
         first.listener.onMessage(new ServerMessage.Ping(8, 60_000));
         while (environment.connections.size() == 1) {
             environment.advanceMillis(1);
         }
-        FakeConnection standby = environment.getLastConnection().completeJoin();
+        return environment.getLastConnection().completeJoin();
+    }
+
+    @Test
+    void playsOnAStandbyWithoutReconnectingAndReportsEachEventOnce() {
+        FakeConnection standby = joinStandby();
         standby.receivePrompt(1, "first", 0);
         submitAnswer();
         assertThat(standby.sentMessages).endsWith(new ClientMessage.Displayed(1), ANSWER);

@@ -139,6 +139,27 @@ class RemovalReplayTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sessionThatMissedItsRemovalCannotReconnect(boolean erases) {
+        ShardFixture shard = new ShardFixture();
+        TestConnection disconnected = shard.joinPlayer(shard.gatewayA, "ana", "old");
+        shard.advanceMillis(200);
+        disconnected.session.onClosed(false);
+        for (int attempt = 0; attempt < 2; attempt++) {
+            shard.submitRequest(
+                    erases ? new HostRequest.ErasePlayer(ROOM, "ana") : new HostRequest.RemovePlayer(ROOM, "ana"));
+            shard.advanceMillis(200);
+        }
+
+        TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "ana", "old");
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "ana", "new");
+        shard.advanceMillis(200);
+
+        assertThat(reconnected.frames).containsExactly("close REMOVED");
+        assertThat(reloaded.frames).containsExactly("welcome");
+    }
+
     static void submitDuringPause(ShardFixture shard, boolean failsOver, HostRequest... requests) {
         shard.advanceMillis(200);
         shard.gatewayA.paused = true;

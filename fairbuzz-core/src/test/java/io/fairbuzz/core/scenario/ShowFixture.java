@@ -54,8 +54,12 @@ final class ShowFixture {
     }
 
     TestConnection joinPlayer(String roomId, String playerId) {
+        return joinPlayer(roomId, playerId, "session-1");
+    }
+
+    TestConnection joinPlayer(String roomId, String playerId, String sessionId) {
         var connection = new TestConnection(shard);
-        connection.session = shard.gatewayA.core.joinPlayer(connection, roomId, playerId, "session-1");
+        connection.session = shard.gatewayA.core.joinPlayer(connection, roomId, playerId, sessionId);
         shard.advanceMillis(50);
         return connection;
     }

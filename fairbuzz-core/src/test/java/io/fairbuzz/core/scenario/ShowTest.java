@@ -269,7 +269,7 @@ class ShowTest {
         show.submitRequest(new HostRequest.RemovePlayer(WEST, "cal"));
         show.scheduleQuestion(createSettings(2, false, 0, 1));
         show.submitRequest(new HostRequest.Judge(SHOW, 2, null, "reason"));
-        TestConnection returned = show.joinPlayer(WEST, "cal");
+        TestConnection returned = show.joinPlayer(WEST, "cal", "session-2");
         shard.advanceMillis(100);
 
         show.scheduleQuestion(createSettings(3, false, 0, 2));

@@ -82,7 +82,7 @@ record RoomControl(
     @Override
     public void removePlayer(String roomId, String playerId, boolean banned) {
         DisconnectReason reason = banned ? DisconnectReason.BANNED : DisconnectReason.REMOVED;
-        rooms.removals.recordRemoval(roomId, playerId, reason);
+        rooms.recordRemoval(roomId, playerId, reason);
         withActiveRoom(roomId, room -> room.removePlayer(playerId, reason));
     }
 

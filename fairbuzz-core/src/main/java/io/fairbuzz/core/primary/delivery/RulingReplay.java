@@ -153,12 +153,14 @@ public final class RulingReplay {
 
     /**
      * Returns the earliest question whose ruling the session of a new connection may have missed. A response to a
-     * question confirms the rulings before it, because they precede its prompt on every connection.
+     * question confirms the rulings before it, because they precede its prompt on every connection. The ruling that
+     * another connection has confirmed is repeated, because a gateway sends no outcome before its ruling.
      */
     private int findFirstUnconfirmedRuling(Recipient player, Attachment attachment, int lastQuestion) {
+        int receivedRuling = Math.max(attachment.knownRuling, attachment.confirmedRuling);
         int minQuestion = attachment.startsSession
                 ? lastQuestion
-                : Math.max(Math.max(1, attachment.knownRuling), lastQuestion - MAX_MISSED_RULING_COUNT);
+                : Math.max(Math.max(1, receivedRuling), lastQuestion - MAX_MISSED_RULING_COUNT);
         int question = lastQuestion;
         while (question > minQuestion && !hasResponded(player, question)) {
             question--;

@@ -564,7 +564,7 @@ public final class PrimaryRoom {
         }
         attachment.welcomed = true;
         if (attachment.joinedAsStandby) {
-            attachment.knownRuling = Math.max(attachment.knownRuling, player.confirmedRuling);
+            attachment.confirmedRuling = player.confirmedRuling;
         }
         publisher.recordWelcome(attachment);
         replay.appendLastRuling(player, attachment);

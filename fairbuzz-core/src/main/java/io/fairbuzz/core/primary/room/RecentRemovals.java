@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary.room;
 
+import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.SessionIdentity;
@@ -9,8 +10,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This primary's removals and bans, which it also applies to the connections that a gateway replays after them. Unlike the stored
- * evictions, they include uncommitted ones and those before protocol version 4.
+ * This primary's removals and bans, which it also applies to the connections that a gateway replays after them, and to the
+ * reconnects of the removed session. Unlike the stored evictions, they include uncommitted ones and those before protocol version 4.
  */
 public final class RecentRemovals {
     /** Counts removals and their later joins. Beyond it, the oldest removals are forgotten. */
@@ -31,15 +32,21 @@ public final class RecentRemovals {
         }
     }
 
-    private record Removal(DisconnectReason reason, Set<JoinKey> laterJoins) {}
+    /** {@code seat} is null if the member had none. */
+    private record Removal(
+            DisconnectReason reason, @Nullable Seat seat, Set<JoinKey> laterJoins) {}
 
     private final LinkedHashMap<Member, Removal> removals = new LinkedHashMap<>();
     private int entryCount;
 
-    public void recordRemoval(String roomId, String playerId, DisconnectReason reason) {
+    /** {@code seat} is the committed one, if any. */
+    void recordRemoval(String roomId, String playerId, @Nullable Seat seat, DisconnectReason reason) {
         Member member = new Member(roomId, playerId);
+        Removal previous = removals.get(member);
+        // The retry of a removal finds no seat.
+        Seat removedSeat = seat == null && previous != null ? previous.seat() : seat;
         deleteRemoval(member);
-        removals.put(member, new Removal(reason, new HashSet<>()));
+        removals.put(member, new Removal(reason, removedSeat, new HashSet<>()));
         countEntry();
     }
 
@@ -51,10 +58,16 @@ public final class RecentRemovals {
         }
     }
 
-    /** Returns the reason of a removal that followed the welcome of {@code join}, or null. */
+    /** Returns the reason of a removal that followed the welcome of {@code join} or of its session, or null. */
     public @Nullable DisconnectReason findMissedRemoval(long gatewayId, GatewayMessage.Join join) {
-        Removal removal = join.welcomed() ? removals.get(new Member(join.identity())) : null;
-        return removal == null || removal.laterJoins().contains(JoinKey.of(gatewayId, join)) ? null : removal.reason();
+        Removal removal = removals.get(new Member(join.identity()));
+        if (removal == null || removal.laterJoins().contains(JoinKey.of(gatewayId, join))) {
+            return null;
+        }
+        Seat seat = join.identity().spectator() ? null : removal.seat();
+        boolean isRemovedSession =
+                seat != null && seat.sessionHash() == join.identity().sessionHash();
+        return join.welcomed() || isRemovedSession ? removal.reason() : null;
     }
 
     private void countEntry() {

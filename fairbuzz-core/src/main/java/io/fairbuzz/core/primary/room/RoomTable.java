@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.primary.delivery.RulingPublisher;
@@ -46,6 +47,12 @@ public final class RoomTable {
         this.timers = timers;
         this.monitor = monitor;
         this.standings = new StandingsPublisher(state, environment, timers);
+    }
+
+    /** Call before the release of the seat is applied. */
+    public void recordRemoval(String roomId, String playerId, DisconnectReason reason) {
+        Room room = state.findRoom(roomId);
+        removals.recordRemoval(roomId, playerId, room == null ? null : room.findSeat(playerId), reason);
     }
 
     public PrimaryRoom activateRoom(Room committed) {

@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
 public final class Attachment extends ConnectionState {
     public final GatewayStream stream;
     public final int handle;
-    /** The last question whose ruling the client had when this connection was last subscribed, or 0. */
-    public int knownRuling;
+    /** The last question whose ruling this connection was sent before its join on this stream, or 0. */
+    public final int knownRuling;
+
+    /** For a standby, {@link Player#confirmedRuling} when it was last subscribed. */
+    public int confirmedRuling;
 
     /** Whether the connection was welcomed on an earlier stream. */
     public final boolean replayed;
