@@ -3,7 +3,7 @@ import { createReview, listBannedIds } from './reviews.js';
 
 /**
  * Returns the players with the `count` fastest correct answers who are neither disqualified nor banned, or `undefined`
- * if the ruled question is void, or an outage may have cost it answers. As `allowed_players`, the
+ * if the ruled question is void, or an outage or an early close may have cost it answers. As `allowed_players`, the
  * result also keeps out a player who skipped this question.
  * @param {HostClient} host
  * @param {string} roomId
@@ -11,8 +11,9 @@ import { createReview, listBannedIds } from './reviews.js';
  * @param {number} count
  */
 export async function selectQualifiers(host, roomId, question, count) {
-  const { voided, close_reason, judgements } = await host.getOutcome(roomId, question);
+  const { voided, close_reason, missing_count, judgements } = await host.getOutcome(roomId, question);
   if (voided || close_reason === 'time_limit' || close_reason === 'unconfirmed') return undefined;
+  if (close_reason === 'closed_by_host' && missing_count !== 0) return undefined;
   const omittedIds = new Set([...judgements.map(({ player_id }) => player_id), ...(await listBannedIds(host, roomId))]);
   const qualifierIds = [];
   // The accepted answers come first, by reaction time. Unlike a ranking, they include the successors past a cutoff.

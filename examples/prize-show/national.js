@@ -3,7 +3,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { verifyShowCertificate } from '@fairbuzz/host-client';
 import { findOrCreateShow, inviteAudience } from './audience.js';
 import { startBackend } from './backend.js';
-import { createReview, listConcerns } from './reviews.js';
+import { applyRejection, createReview, listBannedIds, listConcerns, listQualificationConcerns } from './reviews.js';
 import { waitUntil } from './rooms.js';
 /** @import { QuestionBody } from '@fairbuzz/host-client' */
 
@@ -48,16 +48,13 @@ async function playQuestions() {
   }
 }
 
-/** Disqualifies each rejected winner, so that the next one is checked in turn. */
 async function closeAfterReview() {
   const { close_reason } = await host.shows.getOutcome(showId, finalQuestion);
   if (close_reason !== 'all_responded') await sleep(LATE_ANSWER_WAIT_MS);
   await waitUntil(async () => {
     const review = await findReview();
     const decision = review ? reviewQueue.requestDecision(review) : 'approve';
-    if (review && decision === 'reject') {
-      await host.shows.disqualifyPlayer(showId, finalQuestion, review.player_id, 'Rejected in review');
-    }
+    if (review && decision === 'reject') await applyRejection(host.shows, review);
     return decision === 'approve';
   });
   await host.shows.closeShow(showId);
@@ -76,10 +73,17 @@ async function payJackpot() {
   console.log(JSON.stringify({ paid: isPaid ? winner : null }));
 }
 
-/** Returns the review that the current winner of the last question needs, if any. */
+/** Returns the review that the current outcome of the last question needs, if any. */
 async function findReview() {
   const outcome = await host.shows.getOutcome(showId, finalQuestion);
-  const concerns = listConcerns(outcome, false);
-  if (outcome.winner === null || concerns.length === 0) return undefined;
+  // A huge game has no list of bans, so its moderators must also disqualify a banned winner.
+  const roomId = outcome.winner_entry?.room_id;
+  const isBanned = roomId !== undefined && (await listBannedIds(host, roomId)).has(outcome.winner);
+  const concerns = listConcerns(outcome, isBanned);
+  if (outcome.winner !== null) {
+    const qualifiers = plan.questions.slice(0, -1).map((_, index) => host.shows.getOutcome(showId, index + 1));
+    concerns.push(...listQualificationConcerns(await Promise.all(qualifiers), outcome.winner, []));
+  }
+  if (concerns.length === 0) return undefined;
   return createReview({ room_id: showId, question: finalQuestion, player_id: outcome.winner, concerns });
 }

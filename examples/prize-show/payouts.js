@@ -36,8 +36,10 @@ export function payWinners(host, show, { ledger, reviewQueue, keySet, signal }) 
         const reviews = await listReviews(host, roomId);
         for (let question = 1; question <= room.last_question; question++) {
           const win = await readSignedWin(host, keySet, roomId, question);
-          if (!win) continue;
           const review = reviews.find((candidate) => candidate.question === question);
+          // Without a win there is no payout to hold, but a moderator must still learn of a late winner.
+          if (review && !win) reviewQueue.requestDecision(review);
+          if (!win) continue;
           const payout = { ...win, amount_cents: show.prize_cents, review };
           if (!review || reviewQueue.requestDecision(review) === 'approve') payouts.push(payout);
           else heldPayouts.push({ ...payout, review });

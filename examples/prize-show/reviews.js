@@ -5,11 +5,12 @@ import { join } from 'node:path';
 
 /**
  * A win or a qualification that a person must check. `review_id` hashes the other fields, so a new concern needs a new decision.
- * @typedef {{review_id: string, room_id: string, question: number, player_id: string, concerns: string[]}} Review
+ * `player_id` is null if nobody won, but a late answer would have.
+ * @typedef {{review_id: string, room_id: string, question: number, player_id: string | null, concerns: string[]}} Review
  */
 
 /**
- * Returns a review for each doubtful winner of a room's ruled questions.
+ * Returns a review for each doubtful outcome of a room's ruled questions.
  * @param {HostClient} host
  * @param {string} roomId
  * @returns {Promise<Review[]>}
@@ -19,10 +20,10 @@ export async function listReviews(host, roomId) {
   const outcomes = [];
   const reviews = [];
   for await (const { question, body, outcome } of host.listQuestions(roomId)) {
-    if (outcome) outcomes.push(outcome);
-    if (!outcome?.winner) continue;
+    if (!outcome) continue;
+    outcomes.push(outcome);
     const concerns = listConcerns(outcome, bannedIds.has(outcome.winner));
-    if (body?.allowed_players)
+    if (outcome.winner && body?.allowed_players)
       concerns.push(...listQualificationConcerns(outcomes.slice(0, -1), outcome.winner, body.allowed_players));
     if (concerns.length > 0)
       reviews.push(createReview({ room_id: roomId, question, player_id: outcome.winner, concerns }));
@@ -51,11 +52,11 @@ export async function listBannedIds(host, roomId) {
 
 /**
  * A judgement or a late answer can show afterward that `allowedIds` were the wrong finalists.
- * @param {Outcome[]} earlierOutcomes
+ * @param {(Outcome | ShowOutcome)[]} earlierOutcomes
  * @param {string} winnerId
  * @param {string[]} allowedIds
  */
-function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds) {
+export function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds) {
   return earlierOutcomes.flatMap(({ question, judgements, late_winners = [] }) => [
     ...(judgements.some(({ player_id }) => player_id === winnerId) ? [`disqualified_from:${question}`] : []),
     ...late_winners
@@ -70,13 +71,25 @@ function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds) {
  * @param {boolean} isWinnerBanned
  */
 export function listConcerns(outcome, isWinnerBanned) {
+  const lateWinners = (outcome.late_winners ?? []).map(({ player_id }) => `late_winner:${player_id}`);
+  if (outcome.winner === null) return outcome.voided ? [] : lateWinners;
   return [
     ...outcome.winner_flags,
     ...(outcome.winner_verified ? [] : ['unverified']),
     ...(isWinnerBanned ? ['banned'] : []),
     ...(outcome.judgements_may_be_missing ? ['judgements_may_be_missing'] : []),
-    ...(outcome.late_winners ?? []).map(({ player_id }) => `late_winner:${player_id}`),
+    ...lateWinners,
   ];
+}
+
+/**
+ * Disqualifies a rejected player, so that the next one is checked in turn, or voids a question that wrongly has no winner.
+ * @param {HostClient | HostClient['shows']} client
+ * @param {Review} review
+ */
+export async function applyRejection(client, { room_id, question, player_id }) {
+  if (player_id === null) await client.voidQuestion(room_id, question, 'Rejected in review');
+  else await client.disqualifyPlayer(room_id, question, player_id, 'Rejected in review');
 }
 
 /** Stands in for a moderators' work queue. Each review is one file, and its decision another. */

@@ -1,9 +1,9 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
-import { isAwaitingJoin } from './invitations.js';
+import { isAwaitingJoin, selectInvitees } from './invitations.js';
 import { listRunnerUpReviews, selectQualifiers } from './knock-out.js';
 import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
-import { listReviews } from './reviews.js';
+import { applyRejection, listReviews } from './reviews.js';
 /** @import { HostClient, QuestionBody } from '@fairbuzz/host-client' */
 /** @import { Ledger } from './ledger.js' */
 /** @import { Review, ReviewQueue } from './reviews.js' */
@@ -126,7 +126,8 @@ const ignoreRestoredRoom = ignoreErrorCode('room_read_only');
  * @param {string[]} playerIds
  */
 async function invitePlayers(host, roomId, roomIndex, playerIds) {
-  const grants = (await host.createTokens(roomId, playerIds).catch(ignoreRestoredRoom)) ?? [];
+  const inviteeIds = await selectInvitees(host, roomId, playerIds);
+  const grants = (await host.createTokens(roomId, inviteeIds).catch(ignoreRestoredRoom)) ?? [];
   for (const grant of grants) {
     const joinUrl = `${host.url}/play#token=${grant.token}`;
     console.log(JSON.stringify({ room_index: roomIndex, player_id: grant.player_id, join_url: joinUrl }));
@@ -223,7 +224,6 @@ async function announcePictures(host, roomId, plans) {
 }
 
 /**
- * Disqualifies each rejected player, so that the next one is checked in turn.
  * @param {HostClient} host
  * @param {string} roomId
  * @param {ReviewQueue} reviewQueue
@@ -234,8 +234,7 @@ async function applyDecisions(host, roomId, reviewQueue, reviews) {
   let isApproved = true;
   for (const review of reviews) {
     const decision = reviewQueue.requestDecision(review);
-    if (decision === 'reject')
-      await host.disqualifyPlayer(roomId, review.question, review.player_id, 'Rejected in review');
+    if (decision === 'reject') await applyRejection(host, review);
     isApproved &&= decision === 'approve';
   }
   return isApproved || (await host.getRoom(roomId)).closed;

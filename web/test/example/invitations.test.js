@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { isAwaitingJoin } from '../../../examples/prize-show/invitations.js';
+import { isAwaitingJoin, selectInvitees } from '../../../examples/prize-show/invitations.js';
 
 /** @type {[presence: string | undefined, expected: boolean][]} */
 const cases = [
@@ -20,3 +20,10 @@ for (const [presence, expected] of cases) {
     assert.equal(await isAwaitingJoin(host, 'room', new Set(['ana'])), expected);
   });
 }
+
+test('a restart does not invite a removed player again', async () => {
+  /** @type {(playerIds: string[]) => any} */
+  const createHost = (playerIds) => ({ listPlayers: () => playerIds.map((player_id) => ({ player_id })) });
+  assert.deepEqual(await selectInvitees(createHost(['stranger']), 'room', ['ana', 'bo']), ['ana', 'bo']);
+  assert.deepEqual(await selectInvitees(createHost(['bo']), 'room', ['ana', 'bo']), ['bo']);
+});

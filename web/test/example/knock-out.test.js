@@ -13,6 +13,13 @@ test('a qualifier that ends at its time limit eliminates nobody', async () => {
   assert.equal(await selectQualifiers(createHost('time_limit'), 'room', 1, 2), undefined);
 });
 
+test('a qualifier that the host closes with players missing eliminates nobody', async () => {
+  const host = createHost('closed_by_host');
+  const outcome = await host.getOutcome();
+  host.getOutcome = async () => ({ ...outcome, missing_count: 1 });
+  assert.equal(await selectQualifiers(host, 'room', 1, 2), undefined);
+});
+
 test('a qualifier that nobody answers eliminates everybody', async () => {
   assert.deepEqual(await selectQualifiers(createHost('all_responded'), 'room', 1, 2), []);
 });

@@ -9,7 +9,7 @@ import { createInterface } from 'node:readline';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { readTransactions } from '../../../examples/prize-show/ledger.js';
-import { listReviews } from '../../../examples/prize-show/reviews.js';
+import { applyRejection, listReviews } from '../../../examples/prize-show/reviews.js';
 import { HostClient } from '../../host-client/index.js';
 import { joinRoom } from '../../sdk/index.js';
 import { Cluster } from '../browser/support/cluster.js';
@@ -148,6 +148,26 @@ test("a qualifier's later judgement or late winner makes the final's winner doub
 
   assert.deepEqual(
     reviews.map(({ question, concerns }) => `${question} ${concerns}`),
-    ['2 disqualified_from:1,eliminated_late_winner:bo'],
+    ['1 late_winner:bo,late_winner:cy', '2 disqualified_from:1,eliminated_late_winner:bo'],
   );
+});
+
+test('a late winner of a question without a winner is reviewed, and a rejection voids the question', async () => {
+  const outcome = { winner: null, late_winners: [{ player_id: 'bo' }] };
+  /** @type {unknown[][]} */
+  const voids = [];
+  /** @type {any} */
+  const host = {
+    listPlayers: () => [],
+    listQuestions: () => [
+      { question: 1, outcome },
+      { question: 2, outcome: { ...outcome, voided: true } },
+      { question: 3, outcome: { winner: null } },
+    ],
+    voidQuestion: (/** @type {unknown[]} */ ...args) => voids.push(args),
+  };
+
+  for (const review of await listReviews(host, 'r1')) await applyRejection(host, review);
+
+  assert.deepEqual(voids, [['r1', 1, 'Rejected in review']]);
 });

@@ -1,0 +1,11 @@
+# The example and the manual paid or eliminated without a review
+
+Found by model testers, partly by reading.
+
+| Fault | Fix | Test in `web/test/example` |
+|---|---|---|
+| A late winner was not reviewed if nobody had won | The question gets a review, whose rejection voids it | `reviews.test.js` |
+| A knock-out took `closed_by_host` for complete | With players missing, it eliminates nobody | `knock-out.test.js` |
+| A restart before question 1 invited a removed player again | It invites only those who are still listed | `invitations.test.js` |
+| `national.js` paid a banned winner, because it never read the bans | It reads those of the winner's room, and checks the earlier rounds. A huge game has no list of bans | `national-show.test.js` |
+| The manual's `mayPay` accepted a verified win with `late_winners` | The expression includes every exception | |
