@@ -27,6 +27,15 @@ const EXPLANATIONS = {
   too_large: 'The question is too long. Shorten its text or remove some choices.',
 };
 
+/** The API key, the room's state or an unfinished upgrade can rule out one panel, and leave the others usable. */
+const UNAVAILABLE_FEATURE_CODES = [
+  'read_only_key',
+  'missing_scope',
+  'room_closed',
+  'room_read_only',
+  'upgrade_incomplete',
+];
+
 /** A write whose outcome is unknown. Its message says what the user can do. */
 export class UnconfirmedWriteError extends Error {}
 
@@ -57,4 +66,10 @@ export function isOutcomeUnknown(error) {
     isTransientError(error) ||
     (error instanceof HostApiError && ['internal_error', 'invalid_response'].includes(error.code))
   );
+}
+
+/** @param {unknown} error */
+export function ignoreUnavailableFeature(error) {
+  if (error instanceof HostApiError && UNAVAILABLE_FEATURE_CODES.includes(error.code)) return undefined;
+  throw error;
 }

@@ -1,10 +1,13 @@
+import { ignoreUnavailableFeature } from '../console/error-text.js';
 import { createElement, createUserText, updateChildren } from '../shared/dom.js';
 import { awaitsGrading } from './answer-key.js';
 import { showDialog } from './dialog.js';
-import { MAX_PAGE_SIZE } from './paging.js';
+import { MAX_PAGE_SIZE, readListStart } from './paging.js';
 import { describeVerification } from './result-text.js';
-/** @import { QuestionState } from '../../host-client/index.js' */
+/** @import { HostClient, QuestionState } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
+
+const MAX_LEADER_COUNT = 200;
 
 /**
  * Closes the room after a confirmation that lists each result that needs a review.
@@ -22,6 +25,11 @@ export async function endQuiz({ client, roomId, refreshView }) {
       const warning = describeWarning(state);
       if (warning) items.push(createElement('li', {}, `Question ${state.question}: `, ...warning));
     }
+    for (const playerId of await listBlockedLeaders(client, roomId)) {
+      const text =
+        ' is blocked, but wins the quiz, because their answers still count. Disqualify them to prevent that.';
+      items.push(createElement('li', {}, createUserText(playerId), text));
+    }
     updateChildren(list, items);
     list.hidden = items.length === 0;
     button.textContent = items.length > 0 ? 'End quiz anyway' : 'End quiz';
@@ -38,6 +46,21 @@ export async function endQuiz({ client, roomId, refreshView }) {
     },
   });
   await refreshView();
+}
+
+/**
+ * @param {HostClient} client
+ * @param {string} roomId
+ */
+async function listBlockedLeaders(client, roomId) {
+  const page = await client.getStandings(roomId, { limit: MAX_LEADER_COUNT }).catch(ignoreUnavailableFeature);
+  const leaders = page?.standings.filter(({ rank, points }) => rank === 1 && points > 0) ?? [];
+  const leaderIds = new Set(leaders.map(({ player_id }) => player_id));
+  if (leaderIds.size === 0) return [];
+  const { items } = await readListStart((options) => client.listPlayers(roomId, options), Infinity);
+  return items
+    .filter(({ player_id, presence }) => presence === 'banned' && leaderIds.has(player_id))
+    .map(({ player_id }) => player_id);
 }
 
 /**

@@ -2,15 +2,14 @@ import { createElement, createUserText } from '../shared/dom.js';
 import { formatCount, parsePrompt } from '../shared/format.js';
 import { awaitsGrading, getAnswerKey } from './answer-key.js';
 import { showDialog } from './dialog.js';
-import { isAccepted } from './evidence-text.js';
+import { createAnswerKey, listOptions } from './grading-options.js';
 import { createReasonField } from './judgements.js';
 import { readListStart } from './paging.js';
 import { parseAnswers } from './question-body.js';
-import { createComparisonKey } from './text-input.js';
 /** @import { PlayerAnswer, QuestionState } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
-/** @typedef {{content: (Node | string)[], getCorrectChoices: () => string[]}} KeyEditor */
+/** @typedef {{content: (Node | string)[], getKey: () => {correct_choices: string[]}}} KeyEditor */
 
 const MAX_ANSWER_COUNT = 10_000;
 
@@ -38,9 +37,7 @@ export async function gradeQuestion({ client, roomId, refreshView, selectQuestio
         {
           reason: reason.getValue(),
           grading: key.grading === 'host' ? 'text' : key.grading,
-          correct_choices: editor.getCorrectChoices(),
-          correct_players: key.correctPlayers,
-          incorrect_players: key.incorrectPlayers,
+          ...editor.getKey(),
         },
         { number },
       ),
@@ -57,7 +54,7 @@ function createNumberEditor(state) {
   const input = createElement('input', { required: '', value: getAnswerKey(state).correctChoices[0] ?? '' });
   return {
     content: [createElement('label', {}, 'Correct number', input)],
-    getCorrectChoices: () => parseAnswers(input.value),
+    getKey: () => ({ correct_choices: parseAnswers(input.value) }),
   };
 }
 
@@ -67,12 +64,13 @@ function createNumberEditor(state) {
  * @returns {KeyEditor}
  */
 function createListEditor(state, answers) {
-  const options = listOptions(state, answers).map(({ text, isCorrect, answerCount }) => {
+  const options = listOptions(state, answers).map((option) => {
+    const { text, isCorrect, playerIds } = option;
     const checkbox = createElement('input', { type: 'checkbox' });
     checkbox.checked = isCorrect;
-    const count = createElement('span', { class: 'muted' }, ` · ${formatCount(answerCount, 'player')}`);
+    const count = createElement('span', { class: 'muted' }, ` · ${formatCount(playerIds.length, 'player')}`);
     const label = createElement('span', {}, createUserText(text), count);
-    return { text, checkbox, element: createElement('label', { class: 'option' }, checkbox, label) };
+    return { ...option, checkbox, element: createElement('label', { class: 'option' }, checkbox, label) };
   });
   const list = createElement('fieldset', { id: 'grading-options' }, ...options.map(({ element }) => element));
   const isTyped = parsePrompt(state.body?.prompt).choices.length === 0;
@@ -83,44 +81,11 @@ function createListEditor(state, answers) {
       list,
       ...(isTyped ? [createElement('label', {}, 'A correct answer that is not listed', input)] : []),
     ],
-    getCorrectChoices: () => [
-      ...new Set([
-        ...parseAnswers(input.value),
-        ...options.filter(({ checkbox }) => checkbox.checked).map(({ text }) => text),
-      ]),
-    ],
+    getKey: () =>
+      createAnswerKey(
+        state,
+        options.map((option) => ({ ...option, isChecked: option.checkbox.checked })),
+        parseAnswers(input.value),
+      ),
   };
-}
-
-/**
- * Lists the prompt's choices, the key's answers and the typed answers. Spellings that `text` grading equates share an
- * option, or clearing one of them would have no effect.
- * @param {QuestionState} state
- * @param {PlayerAnswer[]} answers
- */
-function listOptions(state, answers) {
-  const { grading, correctChoices, correctPlayers } = getAnswerKey(state);
-  const { choices } = parsePrompt(state.body?.prompt);
-  const createKey = (/** @type {string} */ text) =>
-    grading === 'exact'
-      ? text
-      : createComparisonKey(text)
-          .normalize('NFD')
-          .replaceAll(/[\u0300-\u0337\u0339-\u036f]/g, '');
-  /** @type {Map<string, {text: string, isCorrect: boolean, answerCount: number}>} */
-  const optionsByKey = new Map();
-  const getOption = (/** @type {string} */ text) => {
-    const option = optionsByKey.get(createKey(text)) ?? { text, isCorrect: false, answerCount: 0 };
-    optionsByKey.set(createKey(text), option);
-    return option;
-  };
-  for (const choice of choices) getOption(choice);
-  for (const choice of correctChoices) getOption(choice).isCorrect = true;
-  for (const { player_id: playerId, correct, evidence } of answers.filter(isAccepted)) {
-    if (!evidence.choice?.trim()) continue;
-    const option = getOption(evidence.choice);
-    option.answerCount++;
-    option.isCorrect ||= correct === true && !correctPlayers.includes(playerId);
-  }
-  return [...optionsByKey.values()];
 }

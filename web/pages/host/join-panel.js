@@ -3,7 +3,7 @@ import { getElement, setText, updateChildren } from '../shared/dom.js';
 import { formatCount } from '../shared/format.js';
 import { showDialog } from './dialog.js';
 import { createLinkElement } from './join-links.js';
-import { updateMessage } from './message-form.js';
+import { updateMessage, writeMessage } from './message-form.js';
 /** @import { JoinCode } from '../../host-client/index.js' */
 /** @import { JoinDetails } from '../shared/format.js' */
 /** @import { JoinLinks } from './join-links.js' */
@@ -24,6 +24,8 @@ export class JoinPanel {
   #lockButton = getElement('lock-join-code');
   /** @type {{joinCode: JoinCode, join: JoinDetails, isProjected: boolean} | undefined} */
   #displayed;
+  /** The address that this page offered in its last refresh. */
+  #ownAddress = '';
 
   /**
    * @param {RoomContext} context
@@ -52,6 +54,8 @@ export class JoinPanel {
       const join = { address: link.url.split('#')[0], code, qr_rows: link.qrRows };
       const isProjected = projectedJoin?.code === code;
       this.#displayed = { joinCode, join, isProjected };
+      if (isProjected) await this.#moveProjection(projectedJoin.address, join);
+      this.#ownAddress = join.address;
       updateChildren(this.#link, [createLinkElement(link, 'the room')]);
       setText(this.#address, join.address);
       setText(this.#codeText, code);
@@ -63,6 +67,17 @@ export class JoinPanel {
     this.#panel.hidden = joinCode === undefined;
     this.#offer.hidden = joinCode !== null;
     this.#details.hidden = !joinCode;
+  }
+
+  /**
+   * Follows this page's failover. Any other address stays, because a tab on another node may have projected it.
+   * @param {string} projectedAddress
+   * @param {JoinDetails} join
+   */
+  async #moveProjection(projectedAddress, join) {
+    if (projectedAddress === this.#ownAddress && projectedAddress !== join.address) {
+      await writeMessage(this.#context, { join });
+    }
   }
 
   /** @param {JoinCode} joinCode */

@@ -2,7 +2,7 @@ import { createElement, updateChildren } from '../shared/dom.js';
 import { showDialog } from './dialog.js';
 import { describeEvidence, isDisqualified } from './evidence-text.js';
 import { parseText } from './text-input.js';
-/** @import { Room } from '../../host-client/index.js' */
+/** @import { Judgement, Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
 const MAX_REASON_BYTES = 500;
@@ -64,13 +64,19 @@ export async function reviewAnswer(context, question, playerId) {
  * @param {string} verb
  * @param {string} subject
  * @param {string} effect
- * @param {(reason: string) => Promise<unknown>} submitJudgement
+ * @param {(reason: string) => Promise<Judgement>} submitJudgement
  */
 function confirmJudgement(verb, subject, effect, submitJudgement) {
   const reason = createReasonField('');
   return showDialog(`${verb} ${subject}?`, [`${effect} You cannot undo this.`, reason.element], {
     label: verb,
-    action: () => submitJudgement(reason.getValue()),
+    action: async () => {
+      const enteredReason = reason.getValue();
+      const judgement = await submitJudgement(enteredReason);
+      if (judgement.reason !== enteredReason) {
+        throw new Error(`This was already done, with the reason “${judgement.reason}”. Yours was not saved.`);
+      }
+    },
   });
 }
 

@@ -29,12 +29,21 @@ export class MessageForm {
 }
 
 /**
+ * Like `writeMessage`, followed by a refresh.
+ * @param {RoomContext} context
+ * @param {RoomMessage} changes
+ */
+export async function updateMessage(context, changes) {
+  await writeMessage(context, changes);
+  await context.refreshView();
+}
+
+/**
  * Changes a part of the room's message, and keeps the other.
  * @param {RoomContext} context
  * @param {RoomMessage} changes
  */
-export async function updateMessage({ client, roomId, refreshView }, changes) {
+export async function writeMessage({ client, roomId }, changes) {
   const message = { ...parseMessage((await client.getMessage(roomId)).message), ...changes };
   await client.sendMessage(roomId, message.text || message.join ? message : null);
-  await refreshView();
 }

@@ -47,6 +47,10 @@ export class PlayerPanel {
     this.#joinLinks = joinLinks;
     getElement('loopback-note').hidden = !isLoopbackUrl(location.href);
     new InviteForm(context);
+    // The first click of a double click can put another button, even another player's, under the pointer.
+    for (const list of [this.#invitationList, this.#playerList]) {
+      list.addEventListener('click', (event) => event.detail > 1 && event.stopPropagation(), { capture: true });
+    }
     addAction(this.#moreButton, () => {
       this.#maxPlayerCount *= 2;
       return context.refreshView();

@@ -13,7 +13,13 @@ import { AnswerList } from './answer-list.js';
 import { AwaitedPlayers, closeQuestion } from './awaited-players.js';
 import { gradeQuestion } from './grading-dialog.js';
 import { voidQuestion } from './judgements.js';
-import { describeJudgement, describeMissingWinner, describeVerification, getQuestionText } from './result-text.js';
+import {
+  describeEarlyClose,
+  describeJudgement,
+  describeMissingWinner,
+  describeVerification,
+  getQuestionText,
+} from './result-text.js';
 /** @import { Outcome, QuestionState, Room } from '../../host-client/index.js' */
 /** @import { RoomContext } from './room-view.js' */
 
@@ -213,7 +219,11 @@ function createVerdict(state, outcome) {
       ` reported a reaction of ${formatDuration(reaction_us)}, which would have won. The answer arrived after the question had closed.`,
     ),
   );
-  if (!entry) return [createElement('h3', {}, describeMissingWinner(state)), ...judgements, ...lateWinners];
+  if (!entry) {
+    const earlyClose = outcome.voided ? undefined : describeEarlyClose(outcome.close_reason, outcome.missing_count);
+    const warnings = earlyClose ? [createElement('p', { 'data-severity': 'warning' }, earlyClose)] : [];
+    return [createElement('h3', {}, describeMissingWinner(state)), ...warnings, ...judgements, ...lateWinners];
+  }
   const title = createElement(
     'h3',
     {},

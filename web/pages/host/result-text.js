@@ -65,7 +65,7 @@ export function describeVerification(outcome) {
   if (outcome.late_winners?.length) warnings.push(['contested', 'A late answer claims a better time.']);
   if (warnings.length > 0) {
     const explanation = `${warnings.map(([, sentence]) => sentence).join(' ')} Review it before you award a prize.`;
-    return { label: warnings[0][0], severity: 'warning', explanation };
+    return { label: [...new Set(warnings.map(([label]) => label))].join(', '), severity: 'warning', explanation };
   }
   return outcome.winner_verified
     ? {

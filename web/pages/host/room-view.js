@@ -1,5 +1,5 @@
-import { HostApiError } from '../../host-client/errors.js';
 import { addAction } from '../console/actions.js';
+import { ignoreUnavailableFeature } from '../console/error-text.js';
 import { Poller } from '../console/poller.js';
 import { saveCurrentRoom } from '../console/navigation.js';
 import { getElement, setText } from '../shared/dom.js';
@@ -29,14 +29,6 @@ import { StandingsPanel } from './standings-panel.js';
  */
 
 const MAX_STANDING_COUNT = 200;
-/** The API key, the room's state or an unfinished upgrade can rule out one panel, and leave the others usable. */
-const UNAVAILABLE_FEATURE_CODES = [
-  'read_only_key',
-  'missing_scope',
-  'room_closed',
-  'room_read_only',
-  'upgrade_incomplete',
-];
 const IDLE_POLL_INTERVAL_MS = 1000;
 const OPEN_QUESTION_POLL_INTERVAL_MS = 500;
 
@@ -104,7 +96,11 @@ export class RoomView {
       client.getRoom(roomId),
       this.#playerPanel.readPlayers(),
       client.getStandings(roomId, { limit: MAX_STANDING_COUNT }).catch(ignoreUnavailableFeature),
-      client.getJoinCode(roomId).catch(ignoreUnavailableFeature),
+      client.getJoinCode(roomId).catch((error) => {
+        // Unlike the other reads, this one needs the scope `host`.
+        if (error.code === 'read_only_key') this.#panels.classList.add('read-only');
+        return ignoreUnavailableFeature(error);
+      }),
       client.getMessage(roomId).catch(ignoreUnavailableFeature),
     ]);
     const message = parseMessage(sentMessage?.message);
@@ -116,7 +112,7 @@ export class RoomView {
     setText(this.#summary, `${state} · ${room.room_id}`);
     this.#panels.hidden = false;
     this.#panels.classList.toggle('closed', room.closed);
-    this.#screenButton.hidden = this.#closeButton.hidden = room.closed;
+    this.#screenButton.hidden = this.#closeButton.hidden = room.closed || this.#panels.matches('.read-only');
     this.#poller.intervalMs = room.question_open ? OPEN_QUESTION_POLL_INTERVAL_MS : IDLE_POLL_INTERVAL_MS;
     this.#standingsPanel.showStandings(standings, players, room.closed);
     this.#messageForm.showMessage(message);
@@ -148,10 +144,4 @@ export class RoomView {
       createLinkElement(await this.#joinLinks.issueSpectatorLink(), 'spectators'),
     ]);
   }
-}
-
-/** @param {unknown} error */
-function ignoreUnavailableFeature(error) {
-  if (error instanceof HostApiError && UNAVAILABLE_FEATURE_CODES.includes(error.code)) return undefined;
-  throw error;
 }

@@ -50,7 +50,7 @@ const REFUSAL_EXPLANATIONS = {
   conflicting_retry: 'You had already answered this question. Your first answer stands.',
   not_eligible: 'You joined after this question opened, or the host left you out of it.',
   already_passed: 'You had already passed on this question.',
-  late: 'Your connection delivered the answer after the question had closed.',
+  late: 'Your answer arrived after the question had closed.',
   exceeds_round_trip: 'Your device reported more time than had passed since the question was sent.',
   window_expired: 'You answered after the time limit.',
   false_start: 'False start: you pressed too soon after the question appeared.',
@@ -100,9 +100,7 @@ export function describeOpenRound(round, hasReceipt, progress) {
   const notice = describeResponse(round, hasReceipt);
   if (!notice) return undefined;
   if (progress) return { ...notice, detail: `${notice.detail} ${describeWait(progress).title}.` };
-  return notice.severity === 'success'
-    ? { ...notice, detail: `${notice.detail} Waiting for the other players.` }
-    : notice;
+  return notice.severity === 'success' ? { ...notice, detail: `${notice.detail} Waiting for the result.` } : notice;
 }
 
 /**
@@ -138,9 +136,17 @@ export function describeResult(result, round, playerId) {
   if (playerId === '' && result.winner === null && result.close_reason === 'time_limit') {
     return { title: 'Nobody won this question', detail: 'Nobody is ranked, because answers may be missing.' };
   }
-  if (playerId === '') return { title: result.winner === null ? 'Nobody won this question' : '' };
-  const notice = describeOwnResult(result, round, playerId);
-  return result.winner === null ? { ...notice, detail: `${notice.detail} Nobody won.` } : notice;
+  /** @type {Notice} */
+  const notice =
+    playerId === ''
+      ? { title: result.winner === null ? 'Nobody won this question' : '' }
+      : describeOwnResult(result, round, playerId);
+  const sentences = [
+    notice.detail,
+    result.close_reason === 'closed_by_host' && 'The host closed this question early.',
+    playerId !== '' && result.winner === null && 'Nobody won.',
+  ];
+  return { ...notice, detail: sentences.filter(Boolean).join(' ') };
 }
 
 /**
@@ -176,10 +182,12 @@ function describeOwnResult(result, round, playerId) {
  * @param {RoundSummary | undefined} round
  * @returns {Notice}
  */
-function describeMissingAnswer({ you, cutoff_us: cutoffUs = Infinity }, round) {
+function describeMissingAnswer({ you, close_reason: closeReason, cutoff_us: cutoffUs = Infinity }, round) {
   if (you.eligible === false) return EXCLUSION_NOTICE;
   if (round?.refusalReason) return describeRefusal(round.refusalReason);
-  if (round?.passCause) return PASS_NOTICES[round.passCause];
+  // A page that was offline at the close has kept counting down.
+  const isCutShort = closeReason === 'closed_by_host' && !you.passed && round?.passCause === 'window';
+  if (round?.passCause && !isCutShort) return PASS_NOTICES[round.passCause];
   if (round?.answer) return describeRefusal('late'); // Its refusal is still in transit.
   if (cutoffUs < (round?.answerWindowMs ?? 0) * 1000) {
     // Only the session that passed knows whether the player or the cutoff caused it.

@@ -29,6 +29,9 @@ export function showRanking(result, playerId, prompt) {
   if (rank) entriesByRank.set(rank, { rank, player_id: playerId, reaction_us, correct });
   const entries = [...entriesByRank.values()].sort((left, right) => left.rank - right.rank);
   getElement('ranking').replaceChildren(...entries.map((entry) => createRow(entry, result, playerId)));
+  const total =
+    result.ranked_count > entries.length ? ` · ${entries.length} OF ${formatNumber(result.ranked_count)}` : '';
+  getElement('ranking').dataset.heading = `FASTEST ANSWERS${total}`;
   getElement('ranking').hidden = entries.length === 0;
 }
 

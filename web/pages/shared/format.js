@@ -25,7 +25,7 @@ export function parsePrompt(prompt) {
   const { sealed_media, text = sealed_media ? '' : prompt, choices, input } = Object(prompt);
   return {
     text: typeof text === 'string' ? text : JSON.stringify(text),
-    choices: Array.isArray(choices) ? choices.filter((choice) => typeof choice === 'string') : [],
+    choices: Array.isArray(choices) ? [...new Set(choices.filter(isString))] : [],
     input: input === 'text' || input === 'number' ? input : undefined,
   };
 }

@@ -28,3 +28,17 @@ test('the host sees for whom a question waits, and closes it', async ({ context,
     winner_verified: false,
   });
 });
+
+test('every screen states an early close without a winner', async ({ host, room, joinPlayer, openPhone }) => {
+  const ada = await joinPlayer('Ada');
+  const screen = await openPhone(await room.createSpectatorUrl());
+  await room.openQuestion({ prompt: { text: 'Which?', choices: ['Same', 'Same', 'Other'] } });
+  await expect(ada.page.locator('.choice bdi')).toHaveText(['Same', 'Other']);
+  await room.callApi('POST', 'questions/1/close');
+  await host.openRoom(room.getHostUrl());
+
+  await expect(host.verdict).toContainText(/No winner.*The host closed the question with 1 player missing/s);
+  for (const viewer of [ada, screen])
+    await expect(viewer.outcome).toContainText('The host closed this question early.');
+  await checkLayout(ada.page, 'player-early-close');
+});

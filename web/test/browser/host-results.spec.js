@@ -1,5 +1,6 @@
 import { expect } from '@playwright/test';
 import { checkLayout, PHONE_VIEWPORT, test } from './support/fixtures.js';
+import { FALSE_START_MS } from './support/player-page.js';
 import { CAPITAL_QUESTION } from './support/questions.js';
 import { joinScriptedPlayers } from './support/scripted-players.js';
 
@@ -30,11 +31,12 @@ test('a player on a slow link with the faster tap wins a round run from the host
   await page.keyboard.type('60');
   await host.clickButton('Open question');
   await expect(mina.prompt).toContainText('Australia');
-  await page.waitForTimeout(150);
+  await mina.waitForReactionTime(1, FALSE_START_MS);
   await mina.tapButton('Canberra');
   await expect(host.panel).toContainText(/capital of Australia.*Answered1Waiting for1Time left\d\d s/s);
   await expect(page.locator('#players li')).toHaveText([/Finnjoined/, /Minajoined/]);
   await checkLayout(page, 'host-open-question');
+  await finn.waitUntilSlowerThan(mina);
   await finn.tapButton('Canberra');
 
   await expect(mina.outcome).toContainText('You won!');

@@ -32,12 +32,18 @@ test('the pages move off a killed node with working links, and warn when a secon
   expect(await host.getJoinUrl('Ada')).toContain(cluster.nodes[0].http_url);
   const clusterPage = await openClusterPage(context, cluster);
   await checkLayout(clusterPage, 'cluster');
+  await host.page.bringToFront();
+  await host.clickButton('Create a join code');
+  await host.clickButton('Show on the spectator screen');
+  await expect(host.page.getByRole('button', { name: 'Hide from the spectator screen' })).toBeVisible();
 
   cluster.killNode(cluster.nodes[0]);
   await expect(clusterPage.locator('#notices')).toContainText('moved to another node');
   await expect(clusterPage.locator('#cluster-summary')).toContainText('Nodes up2 of 3');
   await expect.poll(() => host.getJoinUrl('Ada')).not.toContain(cluster.nodes[0].http_url);
   await expect(host.notices.getByRole('link')).toHaveAttribute('href', new RegExp(`/host#room_id=${room.roomId}$`));
+  const readProjectedAddress = async () => (await room.callApi('GET', 'message')).message.join.address;
+  await expect.poll(readProjectedAddress).not.toContain(cluster.nodes[0].http_url);
   const ada = await openPhone(await host.getJoinUrl('Ada'));
   await expect(host.summary).toContainText('1 player connected');
   await Promise.all([ada.tapBuzzer(150), host.clickButton('Open question')]);

@@ -92,6 +92,7 @@ test('a projector shows no buzzer, and fits a long question with a full ranking'
   await expect.poll(async () => (await room.callApi('GET', 'questions/1')).answer_count).toBe(12);
   await room.callApi('POST', 'questions/1/close');
   await expect(screen.rankingRows).toHaveCount(10);
+  await expect(screen.page.locator('#ranking')).toHaveAttribute('data-heading', /10 OF 12$/);
   for (const size of [
     { width: 1280, height: 720 },
     { width: 1024, height: 768 },

@@ -203,6 +203,7 @@ test('players are told of a judgement of an earlier question, and no control mov
   const [adaCorrections, boCorrections] = [ada, bo].map(({ page }) => page.getByRole('log'));
   await room.openQuestion();
   await ada.tapBuzzer(0);
+  await bo.waitUntilSlowerThan(ada);
   await bo.tapBuzzer(500);
   await expect(ada.outcome).toContainText('You won!');
   await room.openQuestion();

@@ -156,6 +156,7 @@ test('wall-clock steps of one hour during a question change no ranking', async (
       const getEpochMs = Date.now;
       Date.now = () => getEpochMs() + offsetMs;
     }, stepMs);
+    if (player === bo) await bo.waitUntilSlowerThan(ada);
     await player.tapBuzzer(500);
   }
   expect((await room.waitForRuling()).ranking.map((entry) => entry.player_id)).toEqual(['ada', 'bo']);

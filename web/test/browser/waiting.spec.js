@@ -9,7 +9,7 @@ test('the countdown continues after the tap', async ({ context, room, joinPlayer
   const ada = await joinPlayer('ada');
   await room.openQuestion();
   await ada.tapBuzzer(100);
-  await expect(ada.outcome).toContainText('Answer saved. Waiting for the other players.');
+  await expect(ada.outcome).toContainText('Answer saved. Waiting for the result.');
 
   const getRemainingMs = () => ada.page.locator('#countdown').evaluate((bar) => Reflect.get(bar, 'value'));
   const remainingMs = await getRemainingMs();

@@ -116,7 +116,8 @@ test('a verdict names every doubt, and calls no doubtful win verified', () => {
   for (const [expectedLabel, fields] of Object.entries({ ...doubts, verified: {} })) {
     assert.equal(describeVerification(createState({ winner_verified: true, ...fields }).outcome).label, expectedLabel);
   }
-  const { explanation } = describeVerification(createState(Object.assign({}, ...Object.values(doubts))).outcome);
+  const { label, explanation } = describeVerification(createState(Object.assign({}, ...Object.values(doubts))).outcome);
+  assert.equal(label, 'restored, flagged, incomplete, contested');
   assert.match(explanation, /a restore or a recovery.*understates.*may be missing.*late answer/);
 });
 

@@ -48,3 +48,12 @@ test('a player who has responded is told what the room waits for', () => {
   );
   assert.equal(getDetail({}), undefined);
 });
+
+test('a player who was offline at an early close is not told that time ran out', () => {
+  /** @type {any} */
+  const result = { you: { status: 'no_answer' }, winner: 'bo', close_reason: 'closed_by_host', disqualified: [] };
+  assert.deepEqual(describeResult(result, /** @type {any} */ ({ passCause: 'window' }), 'ada'), {
+    title: 'No answer',
+    detail: 'The question closed without an answer from you. The host closed this question early.',
+  });
+});

@@ -80,6 +80,26 @@ export class PlayerPage {
   }
 
   /**
+   * Waits until the SDK has started the stopwatch of `question`, and then for `reactionMs`.
+   * @param {number} question
+   * @param {number} reactionMs
+   */
+  async waitForReactionTime(question, reactionMs) {
+    await expect.poll(() => this.sentMessages).toContainEqual({ type: 'displayed', question });
+    await this.page.waitForTimeout(reactionMs);
+  }
+
+  /**
+   * Waits until a press has a longer reaction time than the first answer of `rival`, however late either page displayed it.
+   * @param {PlayerPage} rival
+   */
+  async waitUntilSlowerThan(rival) {
+    const findAnswer = () => rival.sentMessages.find(({ type }) => type === 'answer');
+    await expect.poll(findAnswer).toBeDefined();
+    await this.waitForReactionTime(findAnswer()?.question, findAnswer()?.reaction_us / 1000 + 50);
+  }
+
+  /**
    * Playwright cannot tap in Firefox, so it clicks there. touch.spec.js sends touches to both browsers.
    * @param {string} name
    */

@@ -1,0 +1,20 @@
+# The pages misreported actions and results
+
+Found by a model tester who played as a host and as players.
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| "Cancel" did not cancel a confirmed void | The dialog looked the same while its request was pending | It says that the request is sent, and offers "Close". A later error goes to the page's alert | `host-dialogs.spec.js` |
+| A second reason was accepted and dropped | A repeated judgement returns the first | The dialog reports the stored reason | `host-dialogs.spec.js` |
+| A blocked player won the quiz unannounced | A ban changes no result | "End quiz" warns | `host-dialogs.spec.js` |
+| A double click on "Unblock" opened "Remove" | The list changed under the pointer | The list ignores second clicks | `host-dialogs.spec.js` |
+| An early close was not stated, or read "Time ran out" | Only a win was explained | Every screen states it | `host-closing.spec.js`, `player-notices.test.js` |
+| Two identical choices were both marked | They are one answer | They get one button | `host-closing.spec.js` |
+| A read-only key saw write controls | The page did not know the key's scope | A room hides them once a read is refused as `read_only_key` | `scoped-keys.spec.js` |
+| After a node's crash, the projector kept its QR code | Only the code was compared | The host page projects its new address | `outages.spec.js` |
+| A ranking showed 10 of 12 without saying so | | Its heading counts both | `player-layout.spec.js` |
+| A win that was incomplete and contested was listed only as incomplete | The label was the first warning's | It lists all | `host-results.test.js` |
+| During a withheld ruling, a player read "Waiting for the other players", and a late tap was blamed on the connection | The page knows neither | The texts claim neither | `waiting.spec.js` |
+
+One browser test could fail beside other load: it ordered two taps by sleeps, although each page times from its own display.
+It now reads the first reaction time, and waits for that long after the second page's display.
