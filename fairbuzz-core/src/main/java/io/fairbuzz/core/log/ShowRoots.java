@@ -89,8 +89,28 @@ public final class ShowRoots {
 
     /** Requires that {@code question} is ruled. */
     public ShowVerdict readVerdict(String showId, int question) {
-        RulingHeader header = requireNonNull(archive.findRuling(showId, question));
+        return readVerdict(showId, question, archive.listJudgements(showId, question));
+    }
+
+    /** Returns whether the rooms must keep their verdict of {@code question}, because the open question admits its survivors. */
+    public boolean isDeliveryDeferred(Room root, int question) {
+        Question open = root.getOpenQuestion();
+        return open != null
+                && question <= requireNonNull(open.getSettings().getShowLink()).qualifyingQuestion();
+    }
+
+    /** Returns the verdict that every room had when a later question opened. */
+    private ShowVerdict readDeliveredVerdict(String showId, int question) {
         List<StoredJudgement> judgements = archive.listJudgements(showId, question);
+        PendingShowQuestion pending = getPendingQuestions(showId).get(question);
+        return readVerdict(
+                showId,
+                question,
+                pending == null ? judgements : judgements.subList(0, pending.deliveredJudgementCount()));
+    }
+
+    private ShowVerdict readVerdict(String showId, int question, List<StoredJudgement> judgements) {
+        RulingHeader header = requireNonNull(archive.findRuling(showId, question));
         QuestionOutcome outcome = archive.readOutcome(header, judgements);
         return new ShowVerdict(
                 store.readRuling(header),
@@ -119,7 +139,7 @@ public final class ShowRoots {
         int qualifyingQuestion = link.qualifyingQuestion();
         while (true) {
             allowed.addAll(Objects.requireNonNullElse(rule.allowedPlayers(), List.of()));
-            ShowVerdict verdict = qualifyingQuestion == 0 ? null : readVerdict(showId, qualifyingQuestion);
+            ShowVerdict verdict = qualifyingQuestion == 0 ? null : readDeliveredVerdict(showId, qualifyingQuestion);
             if (verdict == null || eliminatesPlayers(verdict)) {
                 break;
             }
@@ -171,10 +191,14 @@ public final class ShowRoots {
         return accepted;
     }
 
-    /** Returns the stored body, from which players may have been erased, or null if the question of {@code open} was cancelled. */
+    /**
+     * Returns the stored body, from which players may have been erased. Returns null if the question of {@code open} was cancelled, or if an
+     * earlier one was judged since the proposal, so that the rooms' verdicts may differ.
+     */
     @Nullable
     QuestionSettings findScheduledBody(LogRecord.OpenQuestion open) {
-        QuestionSettings stored = getPendingQuestions(open.roomId()).containsKey(open.question())
+        NavigableMap<Integer, PendingShowQuestion> pending = getPendingQuestions(open.roomId());
+        QuestionSettings stored = !pending.isEmpty() && pending.firstKey() == open.question()
                 ? archive.findStoredBody(open.roomId(), open.question())
                 : null;
         return stored != null && stored.bodyHash().equals(open.settings().bodyHash()) ? stored : null;
@@ -191,9 +215,16 @@ public final class ShowRoots {
     /** Call after the opening, the ruling, the release or a judgement of any room's question. */
     void observeChange(String roomId, int question) {
         if (RoomIds.isShow(roomId)) {
-            putQuestion(getPendingQuestions(roomId)
-                    .getOrDefault(question, new PendingShowQuestion(roomId, question, false)));
+            markPending(roomId, question, 1);
         }
+    }
+
+    /** The rooms lack at most the last {@code newJudgementCount} judgements, unless the question is already pending. */
+    private void markPending(String showId, int question, int newJudgementCount) {
+        int deliveredCount =
+                Math.max(0, archive.listJudgements(showId, question).size() - newJudgementCount);
+        putQuestion(getPendingQuestions(showId)
+                .getOrDefault(question, new PendingShowQuestion(showId, question, false, deliveredCount)));
     }
 
     boolean markDelivered(Room root, LogRecord.MarkShowDelivered mark) {
@@ -209,7 +240,7 @@ public final class ShowRoots {
     boolean repeatDelivery(Room root, int question) {
         boolean ruled = question <= root.getLastRuled();
         if (ruled) {
-            observeChange(root.getId(), question);
+            markPending(root.getId(), question, 0);
         }
         return ruled;
     }

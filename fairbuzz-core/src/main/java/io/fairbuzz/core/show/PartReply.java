@@ -3,10 +3,12 @@ package io.fairbuzz.core.show;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.ChoiceCount;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.partition.RangePlanner;
 import io.fairbuzz.core.partition.RunSlice;
 import io.fairbuzz.core.partition.SortedRun;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to a {@link PartRequest}. */
@@ -72,6 +74,13 @@ public sealed interface PartReply extends Encodable {
         }
     }
 
+    record ChoiceCounts(List<ChoiceCount> counts) implements PartReply {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(222).writeList(counts);
+        }
+    }
+
     record Report(PartReport report) implements PartReply {
         @Override
         public void write(BinaryWriter writer) {
@@ -90,6 +99,7 @@ public sealed interface PartReply extends Encodable {
             case 7 -> new Ranked(reader.readInt());
             case 8 -> new Report(PartReport.read(reader));
             case 220 -> new NearestChoice(reader.readOptionalString());
+            case 222 -> new ChoiceCounts(reader.readList(ChoiceCount::read));
             default -> throw reader.createTagError(PartReply.class);
         };
     }

@@ -12,16 +12,11 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link PartReport}, one room at a time. */
 public final class PartReporter {
-    private static final int MAX_CHOICE_COUNT = 256;
-
     /** An answer whose result is read only if it is among the part's first. */
     private record Candidate(int position, ShowResults results, int index, boolean correct) {
         /** A room's nearest number may not be the show's. */
@@ -38,7 +33,7 @@ public final class PartReporter {
     private final List<Candidate> topCandidates = new ArrayList<>();
     private final List<Candidate> leaderCandidates = new ArrayList<>();
     private final List<ShowDigest.Leaf> leaves = new ArrayList<>();
-    private final Map<String, int[]> countsByChoice = new HashMap<>();
+    private final ChoiceTally tally = new ChoiceTally();
     private int rankedCount;
     private int correctCount;
 
@@ -71,7 +66,7 @@ public final class PartReporter {
             }
             digest.update(rankBytes.putInt(0, position).array());
             seal.getAnswers().updateDigest(digest, index, ranks.flagged().get(index));
-            countChoice(seal.getAnswers().getChoice(index));
+            tally.addChoice(seal.getAnswers().getChoice(index), 1);
             correctCount += qualifies ? 1 : 0;
         }
         if (roomRankedCount > 0) {
@@ -82,11 +77,7 @@ public final class PartReporter {
 
     /** Requires that no added room is deleted. */
     public PartReport buildReport() {
-        List<ChoiceCount> choiceCounts = countsByChoice.entrySet().stream()
-                .map(entry -> new ChoiceCount(entry.getKey(), entry.getValue()[0]))
-                .sorted(ChoiceCount.MOST_FREQUENT_FIRST)
-                .limit(MAX_CHOICE_COUNT)
-                .toList();
+        List<ChoiceCount> choiceCounts = tally.listMostFrequent();
         return new PartReport(
                 rankedCount,
                 correctCount,
@@ -95,14 +86,8 @@ public final class PartReporter {
                         .toList(),
                 readFirst(leaderCandidates, ShowLeader.COUNT),
                 choiceCounts,
-                countsByChoice.size() > MAX_CHOICE_COUNT,
+                tally.isTruncated(),
                 leaves);
-    }
-
-    private void countChoice(@Nullable String choice) {
-        if (choice != null) {
-            countsByChoice.computeIfAbsent(choice, _ -> new int[1])[0]++;
-        }
     }
 
     private static List<ShowLeader> readFirst(List<Candidate> candidates, int count) {

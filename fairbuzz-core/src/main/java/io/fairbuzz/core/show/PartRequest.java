@@ -60,44 +60,48 @@ public sealed interface PartRequest extends Encodable {
      *
      * @param shards those of all parts, in the order that decides between equal keys
      * @param closingAnswerCount buzzer mode's {@code answer_count}, or 0
+     * @param regraded whether the runs are those of {@link RegradeAnswers}
      */
     record RankRange(
-            ShowQuestionId id, List<Integer> shards, SortKeyRange range, boolean dropsRepeats, int closingAnswerCount)
+            ShowQuestionId id,
+            List<Integer> shards,
+            SortKeyRange range,
+            boolean dropsRepeats,
+            int closingAnswerCount,
+            boolean regraded)
             implements PartRequest {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(4).writeValue(id).writeNumber(shards.size());
             shards.forEach(writer::writeNumber);
-            writer.writeValue(range).writeBoolean(dropsRepeats).writeNumber(closingAnswerCount);
+            writer.writeValue(range)
+                    .writeBoolean(dropsRepeats)
+                    .writeNumber(closingAnswerCount)
+                    .writeBoolean(regraded);
         }
     }
 
     /** Answered with {@link PartReply.Slice}. */
-    record GetSlice(ShowQuestionId id, SortKeyRange range) implements PartRequest {
+    record GetSlice(ShowQuestionId id, SortKeyRange range, boolean regraded) implements PartRequest {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(5).writeValue(id).writeValue(range);
+            writer.writeByte(5).writeValue(id).writeValue(range).writeBoolean(regraded);
         }
     }
 
     /** Answered with {@link PartReply.Done} at once: the part only collects the ranks. */
-    record AddRanks(ShowQuestionId id, RankSlice ranks) implements PartRequest {
+    record AddRanks(ShowQuestionId id, RankSlice ranks, boolean regraded) implements PartRequest {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(6).writeValue(id).writeValue(ranks);
+            writer.writeByte(6).writeValue(id).writeValue(ranks).writeBoolean(regraded);
         }
     }
 
-    /** Logs the collected ranks of all ranges. Answered with {@link PartReply.Report} after their commit. {@code nearestChoice} is the show's, or null. */
-    record CommitRanks(
-            ShowQuestionId id, long cutoffMicros, @Nullable String nearestChoice) implements PartRequest {
-        public CommitRanks(ShowQuestionId id, long cutoffMicros) {
-            this(id, cutoffMicros, null);
-        }
-
+    /** Logs the collected ranks of all ranges. Answered with {@link PartReply.Report} after their commit. */
+    record CommitRanks(ShowQuestionId id, long cutoffMicros, boolean regraded) implements PartRequest {
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(7).writeValue(id).writeNumber(cutoffMicros).writeString(nearestChoice);
+            writer.writeByte(7).writeValue(id).writeNumber(cutoffMicros).writeBoolean(regraded);
         }
     }
 
@@ -106,6 +110,22 @@ public sealed interface PartRequest extends Encodable {
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(220).writeValue(id);
+        }
+    }
+
+    /** Makes a second run, in which only the show's {@code nearestChoice} is correct. Answered with {@link PartReply.Done}. */
+    record RegradeAnswers(ShowQuestionId id, @Nullable String nearestChoice) implements PartRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(221).writeValue(id).writeString(nearestChoice);
+        }
+    }
+
+    /** Needs the ranks. Answered with {@link PartReply.ChoiceCounts} for those of {@code choices} that the part's ranked answers have. */
+    record CountChoices(ShowQuestionId id, long cutoffMicros, List<String> choices) implements PartRequest {
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(222).writeValue(id).writeNumber(cutoffMicros).writeStrings(choices);
         }
     }
 
@@ -134,11 +154,16 @@ public sealed interface PartRequest extends Encodable {
                         reader.readList(BinaryReader::readInt),
                         SortKeyRange.read(reader),
                         reader.readBoolean(),
-                        reader.readInt());
-            case 5 -> new GetSlice(ShowQuestionId.read(reader), SortKeyRange.read(reader));
-            case 6 -> new AddRanks(ShowQuestionId.read(reader), RankSlice.read(reader));
-            case 7 -> new CommitRanks(ShowQuestionId.read(reader), reader.readLong(), reader.readOptionalString());
+                        reader.readInt(),
+                        reader.readBoolean());
+            case 5 -> new GetSlice(ShowQuestionId.read(reader), SortKeyRange.read(reader), reader.readBoolean());
+            case 6 -> new AddRanks(ShowQuestionId.read(reader), RankSlice.read(reader), reader.readBoolean());
+            case 7 -> new CommitRanks(ShowQuestionId.read(reader), reader.readLong(), reader.readBoolean());
             case 220 -> new FindNearestChoice(ShowQuestionId.read(reader));
+            case 221 -> new RegradeAnswers(ShowQuestionId.read(reader), reader.readOptionalString());
+            case 222 ->
+                new CountChoices(
+                        ShowQuestionId.read(reader), reader.readLong(), reader.readList(BinaryReader::readString));
             case 8 -> new ApplyVerdict(ShowPart.read(reader), ShowVerdict.read(reader));
             default -> throw reader.createTagError(PartRequest.class);
         };

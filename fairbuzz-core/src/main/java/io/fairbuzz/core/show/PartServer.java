@@ -3,7 +3,6 @@ package io.fairbuzz.core.show;
 import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.grading.Grader;
-import io.fairbuzz.core.model.RoomRanks;
 import io.fairbuzz.core.partition.RunSlice;
 import io.fairbuzz.core.timing.RemoteReading;
 import java.util.ArrayList;
@@ -42,6 +41,10 @@ public final class PartServer {
         @Nullable
         SealedPart sealedPart;
 
+        /** Graded by the show's nearest choice, which decides the margins. */
+        @Nullable
+        SealedPart regradedPart;
+
         OpenPart(PartRequest.OpenPart request) {
             this.answerWindowMicros = request.settings().answerWindowMicros();
             this.nearestGrader = Grader.createForOutcome(Grader.findOverridingKey(request.settings(), null), null);
@@ -64,15 +67,30 @@ public final class PartServer {
             case PartRequest.GetSlice get ->
                 serveIfSealed(
                         get.id(),
+                        get.regraded(),
                         reply,
                         (_, sealedPart) ->
                                 reply.accept(new PartReply.Slice(RunSlice.of(sealedPart.getRun(), get.range()))));
             case PartRequest.AddRanks add ->
-                serveIfSealed(add.id(), reply, (_, sealedPart) -> reply.accept(addRanks(sealedPart, add)));
+                serveIfSealed(
+                        add.id(), add.regraded(), reply, (_, sealedPart) -> reply.accept(addRanks(sealedPart, add)));
             case PartRequest.CommitRanks commit ->
-                serveIfSealed(commit.id(), reply, (open, sealedPart) -> commitRanks(open, sealedPart, commit, reply));
+                serveIfSealed(
+                        commit.id(),
+                        commit.regraded(),
+                        reply,
+                        (open, sealedPart) -> commitRanks(open, sealedPart, commit, reply));
             case PartRequest.FindNearestChoice find ->
-                serveIfSealed(find.id(), reply, (open, sealedPart) -> findNearestChoice(open, sealedPart, reply));
+                serveIfSealed(
+                        find.id(), false, reply, (open, sealedPart) -> findNearestChoice(open, sealedPart, reply));
+            case PartRequest.RegradeAnswers regrade ->
+                serveIfSealed(
+                        regrade.id(),
+                        false,
+                        reply,
+                        (open, sealedPart) -> regradeAnswers(open, sealedPart, regrade, reply));
+            case PartRequest.CountChoices count ->
+                serveIfSealed(count.id(), false, reply, (_, sealedPart) -> countChoices(sealedPart, count, reply));
             case PartRequest.ApplyVerdict apply -> {
                 parts.remove(ShowQuestionId.of(apply.part()));
                 rooms.applyVerdict(apply.part(), apply.verdict(), () -> reply.accept(new PartReply.Done()));
@@ -145,7 +163,7 @@ public final class PartServer {
             return;
         }
         Grader grader = requireNonNull(open.nearestGrader);
-        List<@Nullable String> choices = sealedPart.listCountedChoices();
+        List<@Nullable String> choices = sealedPart.listCountedChoices(Long.MAX_VALUE);
         environment.<PartReply>computeInBackground(
                 () -> new PartReply.NearestChoice(grader.findNearestChoice(choices.stream())), reply);
     }
@@ -156,24 +174,43 @@ public final class PartServer {
             reply.accept(new PartReply.Failed());
             return;
         }
-        List<RoomRanks> ranks = sealedPart.splitRanks(open.answerWindowMicros);
-        Consumer<PartSeal> storeRanks = seal -> rooms.storeRanks(
-                seal, ranks, request.cutoffMicros(), report -> reply.accept(new PartReply.Report(report)));
-        Grader grader = open.nearestGrader;
-        if (grader == null) {
-            storeRanks.accept(sealedPart.seal());
-        } else {
-            environment.computeInBackground(
-                    () -> sealedPart.regradeSeal(grader.withNearestChoice(request.nearestChoice())), storeRanks);
-        }
+        rooms.storeRanks(
+                sealedPart.seal(),
+                sealedPart.splitRanks(open.answerWindowMicros),
+                request.cutoffMicros(),
+                report -> reply.accept(new PartReply.Report(report)));
     }
 
-    private void serveIfSealed(ShowQuestionId id, Consumer<PartReply> reply, BiConsumer<OpenPart, SealedPart> serve) {
+    /** The nearest choice is a function of the seals, so a repeated request keeps the run and the ranks that it has collected. */
+    private void regradeAnswers(
+            OpenPart open, SealedPart sealedPart, PartRequest.RegradeAnswers request, Consumer<PartReply> reply) {
+        Grader grader = requireNonNull(open.nearestGrader).withNearestChoice(request.nearestChoice());
+        environment.computeInBackground(() -> SealedPart.of(sealedPart.regradeSeal(grader)), regradedPart -> {
+            if (open.regradedPart == null) {
+                open.regradedPart = regradedPart;
+            }
+            reply.accept(new PartReply.Done());
+        });
+    }
+
+    private void countChoices(SealedPart sealedPart, PartRequest.CountChoices request, Consumer<PartReply> reply) {
+        if (!sealedPart.ranks().isComplete()) {
+            reply.accept(new PartReply.Failed());
+            return;
+        }
+        List<@Nullable String> choices = sealedPart.listCountedChoices(request.cutoffMicros());
+        environment.<PartReply>computeInBackground(
+                () -> new PartReply.ChoiceCounts(ChoiceTally.countCandidates(choices, request.choices())), reply);
+    }
+
+    private void serveIfSealed(
+            ShowQuestionId id, boolean regraded, Consumer<PartReply> reply, BiConsumer<OpenPart, SealedPart> serve) {
         OpenPart open = findPart(id);
-        if (open == null || open.sealedPart == null) {
+        SealedPart sealedPart = open == null ? null : regraded ? open.regradedPart : open.sealedPart;
+        if (open == null || sealedPart == null) {
             reply.accept(new PartReply.Failed());
         } else {
-            serve.accept(open, open.sealedPart);
+            serve.accept(open, sealedPart);
         }
     }
 

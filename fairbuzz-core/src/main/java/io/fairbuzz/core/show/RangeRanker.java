@@ -14,7 +14,7 @@ record RangeRanker(ShowEnvironment environment, PartRequest.RankRange request, C
         ReplyCollector.sendRequests(
                 environment,
                 request.shards(),
-                _ -> new PartRequest.GetSlice(request.id(), request.range()),
+                _ -> new PartRequest.GetSlice(request.id(), request.range(), request.regraded()),
                 PartReply.Slice.class,
                 slices -> environment.computeInBackground(() -> mergeSlices(slices), this::sendRanks),
                 this::replyWithFailure);
@@ -34,7 +34,7 @@ record RangeRanker(ShowEnvironment environment, PartRequest.RankRange request, C
         ReplyCollector.sendRequests(
                 environment,
                 request.shards(),
-                index -> new PartRequest.AddRanks(request.id(), result.ranks().get(index)),
+                index -> new PartRequest.AddRanks(request.id(), result.ranks().get(index), request.regraded()),
                 PartReply.Done.class,
                 _ -> reply.accept(new PartReply.Ranked(result.closingMicros())),
                 this::replyWithFailure);

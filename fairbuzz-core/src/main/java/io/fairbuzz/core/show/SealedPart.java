@@ -35,13 +35,14 @@ record SealedPart(PartSeal seal, MergedRun merged, PartReply.Sealed reply, RunRa
                 .toList();
     }
 
-    /** Returns the choices of the answers that count. Requires complete {@code ranks}. */
-    List<@Nullable String> listCountedChoices() {
+    /** Returns the choices of the answers that count, up to {@code cutoffMicros}. Requires complete {@code ranks}. */
+    List<@Nullable String> listCountedChoices(long cutoffMicros) {
         List<@Nullable String> choices = new ArrayList<>();
         for (int roomIndex = 0; roomIndex < seal.rooms().size(); roomIndex++) {
             RoomSeal room = seal.rooms().get(roomIndex);
             for (int index = 0; index < room.getRun().getEntryCount(); index++) {
-                if (ranks.getRank(merged.getMergedPosition(roomIndex, index)) > 0) {
+                if (ranks.getRank(merged.getMergedPosition(roomIndex, index)) > 0
+                        && room.getAnswers().getReactionMicros(index) <= cutoffMicros) {
                     choices.add(room.getAnswers().getChoice(index));
                 }
             }

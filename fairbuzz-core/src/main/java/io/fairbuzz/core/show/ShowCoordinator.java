@@ -2,6 +2,7 @@ package io.fairbuzz.core.show;
 
 import io.fairbuzz.core.grading.Grader;
 import io.fairbuzz.core.model.AnswerKey;
+import io.fairbuzz.core.model.ChoiceCount;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomIds;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the {@link ShowTask}s of one root primary: open, seal, merge, store, commit and deliver. It logs no progress. Every
@@ -117,15 +117,19 @@ public final class ShowCoordinator {
                     .reduce(CloseEvidence::merge)
                     .orElseThrow();
             if (!evidence.reason().hasRanking()) {
-                commitRuling(evidence, task.settings().answerWindowMicros(), List.of());
+                commitRuling(evidence, task.settings().answerWindowMicros(), List.of(), List.of());
                 return;
             }
             // Only one ranker can see both answers of a player who is seated in two rooms.
-            boolean dropsRepeats = !task.show().isPartitioned();
-            List<SortKeyRange> ranges = dropsRepeats
+            List<SortKeyRange> ranges = dropsRepeats()
                     ? List.of(SortKeyRange.ALL)
                     : RangePlanner.planRanges(
                             seals.stream().map(PartReply.Sealed::sample).toList(), RANGE_ENTRY_COUNT);
+            rankRanges(ranges, false, ranked -> gradeAnswers(evidence, computeCutoffMicros(ranked), ranges));
+        }
+
+        private void rankRanges(
+                List<SortKeyRange> ranges, boolean regraded, Consumer<List<PartReply.Ranked>> onRanked) {
             QuestionSettings.CloseAfter closeAfter = task.settings().closeAfter();
             int closingAnswerCount = closeAfter == null ? 0 : closeAfter.answerCount();
             ReplyCollector.sendRequests(
@@ -133,10 +137,15 @@ public final class ShowCoordinator {
                     IntStream.range(0, ranges.size())
                             .mapToObj(index -> shards.get(Math.floorMod(id.hashCode() + index, shards.size())))
                             .toList(),
-                    index -> new PartRequest.RankRange(id, shards, ranges.get(index), dropsRepeats, closingAnswerCount),
+                    index -> new PartRequest.RankRange(
+                            id, shards, ranges.get(index), dropsRepeats(), closingAnswerCount, regraded),
                     PartReply.Ranked.class,
-                    guardCallback(ranked -> gradeAnswers(evidence, computeCutoffMicros(ranked))),
+                    guardCallback(onRanked),
                     this::restartTask);
+        }
+
+        private boolean dropsRepeats() {
+            return !task.show().isPartitioned();
         }
 
         private long computeCutoffMicros(List<PartReply.Ranked> ranked) {
@@ -150,45 +159,62 @@ public final class ShowCoordinator {
                     closingMicros + (closeAfter == null ? 0 : closeAfter.trailingMicros()));
         }
 
-        /** Each room has graded its own answers, which is final unless the nearest number wins. */
-        private void gradeAnswers(CloseEvidence evidence, long cutoffMicros) {
+        /** Each room has graded its own answers, which is final unless the nearest number wins. The margins then need a second merge. */
+        private void gradeAnswers(CloseEvidence evidence, long cutoffMicros, List<SortKeyRange> ranges) {
             AnswerKey key = Grader.findOverridingKey(task.settings(), null);
             if (key == null) {
-                collectReports(evidence, cutoffMicros, null);
+                collectReports(evidence, cutoffMicros, false);
                 return;
             }
-            ReplyCollector.sendRequests(
-                    environment,
-                    shards,
-                    _ -> new PartRequest.FindNearestChoice(id),
-                    PartReply.NearestChoice.class,
-                    guardCallback(replies -> collectReports(
-                            evidence,
-                            cutoffMicros,
-                            new Grader(key).findNearestChoice(replies.stream().map(PartReply.NearestChoice::choice)))),
-                    this::restartTask);
+            sendToAllParts(new PartRequest.FindNearestChoice(id), PartReply.NearestChoice.class, replies -> {
+                String nearestChoice =
+                        new Grader(key).findNearestChoice(replies.stream().map(PartReply.NearestChoice::choice));
+                sendToAllParts(
+                        new PartRequest.RegradeAnswers(id, nearestChoice),
+                        PartReply.Done.class,
+                        _ -> rankRanges(ranges, true, _ -> collectReports(evidence, cutoffMicros, true)));
+            });
         }
 
-        private void collectReports(CloseEvidence evidence, long cutoffMicros, @Nullable String nearestChoice) {
+        private void collectReports(CloseEvidence evidence, long cutoffMicros, boolean regraded) {
             finishStage(ShowEnvironment.Stage.MERGE);
-            ReplyCollector.sendRequests(
-                    environment,
-                    shards,
-                    _ -> new PartRequest.CommitRanks(id, cutoffMicros, nearestChoice),
-                    PartReply.Report.class,
-                    guardCallback(reports -> {
-                        finishStage(ShowEnvironment.Stage.STORE);
-                        commitRuling(
-                                evidence,
-                                cutoffMicros,
-                                reports.stream().map(PartReply.Report::report).toList());
-                    }),
-                    this::restartTask);
+            sendToAllParts(new PartRequest.CommitRanks(id, cutoffMicros, regraded), PartReply.Report.class, replies -> {
+                List<PartReport> reports =
+                        replies.stream().map(PartReply.Report::report).toList();
+                countChoices(reports, cutoffMicros, choiceCounts -> {
+                    finishStage(ShowEnvironment.Stage.STORE);
+                    commitRuling(evidence, cutoffMicros, reports, choiceCounts);
+                });
+            });
         }
 
-        private void commitRuling(CloseEvidence evidence, long cutoffMicros, List<PartReport> reports) {
-            root.commitRuling(
-                    ShowRulings.buildRuling(id, task.settings().answerWindowMicros(), evidence, cutoffMicros, reports));
+        /** A truncated report may omit a choice that others list, so the parts then count the most frequent ones again. */
+        private void countChoices(List<PartReport> reports, long cutoffMicros, Consumer<List<ChoiceCount>> onCounted) {
+            List<ChoiceCount> listed = ChoiceTally.sumCounts(reports.stream().map(PartReport::choiceCounts));
+            if (reports.stream().noneMatch(PartReport::choicesTruncated)) {
+                onCounted.accept(listed);
+                return;
+            }
+            sendToAllParts(
+                    new PartRequest.CountChoices(
+                            id,
+                            cutoffMicros,
+                            listed.stream().map(ChoiceCount::choice).toList()),
+                    PartReply.ChoiceCounts.class,
+                    replies -> onCounted.accept(
+                            ChoiceTally.sumCounts(replies.stream().map(PartReply.ChoiceCounts::counts))));
+        }
+
+        private void commitRuling(
+                CloseEvidence evidence, long cutoffMicros, List<PartReport> reports, List<ChoiceCount> choiceCounts) {
+            root.commitRuling(ShowRulings.buildRuling(
+                    id, task.settings().answerWindowMicros(), evidence, cutoffMicros, reports, choiceCounts));
+        }
+
+        private <R extends PartReply> void sendToAllParts(
+                PartRequest request, Class<R> replyType, Consumer<List<R>> onReplies) {
+            ReplyCollector.sendRequests(
+                    environment, shards, _ -> request, replyType, guardCallback(onReplies), this::restartTask);
         }
 
         void deliverVerdict(ShowVerdict verdict) {

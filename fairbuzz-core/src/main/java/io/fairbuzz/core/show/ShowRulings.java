@@ -14,10 +14,7 @@ import io.fairbuzz.core.model.ShowRuling;
 import io.fairbuzz.core.model.WinMargin;
 import io.fairbuzz.core.timing.DelayFlags;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +28,16 @@ public final class ShowRulings {
             long answerWindowMicros,
             CloseEvidence evidence,
             long cutoffMicros,
-            List<PartReport> reports) {
+            List<PartReport> reports,
+            List<ChoiceCount> sortedChoiceCounts) {
         int rankedCount = reports.stream().mapToInt(PartReport::rankedCount).sum();
         QuestionOutcome outcome = selectWinner(
                 reports.stream().flatMap(report -> report.leaders().stream()).toList(),
                 null,
                 answerWindowMicros,
                 evidence.reason());
-        List<ChoiceCount> choiceCounts = countChoices(reports);
+        List<ChoiceCount> choiceCounts =
+                sortedChoiceCounts.stream().limit(ShowRuling.MAX_CHOICE_COUNT).toList();
         RulingSummary summary = new RulingSummary(
                 id.showId(),
                 id.question(),
@@ -106,27 +105,6 @@ public final class ShowRulings {
         }
         return correct.sorted(Comparator.comparingInt(leader -> leader.entry().rank()))
                 .limit(ShowLeader.COUNT)
-                .toList();
-    }
-
-    /** A count is exact only if every part that omits some choices lists that one. */
-    private static List<ChoiceCount> countChoices(List<PartReport> reports) {
-        Map<String, Integer> counts = new HashMap<>();
-        for (PartReport report : reports) {
-            report.choiceCounts().forEach(listed -> counts.merge(listed.choice(), listed.count(), Integer::sum));
-        }
-        for (PartReport report : reports) {
-            if (report.choicesTruncated()) {
-                counts.keySet()
-                        .retainAll(report.choiceCounts().stream()
-                                .map(ChoiceCount::choice)
-                                .collect(Collectors.toSet()));
-            }
-        }
-        return counts.entrySet().stream()
-                .map(entry -> new ChoiceCount(entry.getKey(), entry.getValue()))
-                .sorted(ChoiceCount.MOST_FREQUENT_FIRST)
-                .limit(ShowRuling.MAX_CHOICE_COUNT)
                 .toList();
     }
 }

@@ -60,6 +60,7 @@ public final class HostCommands {
 
     private final RoomCommands roomCommands;
     private final CommandRouter router;
+    private final ShowRoomDriver showRooms;
     private final ShowDispatcher showDispatcher;
     private final WriteFence fence;
     private final WriteDeduplicator deduplicator;
@@ -90,11 +91,9 @@ public final class HostCommands {
         this.roomCommands = new RoomCommands(state, control, readOnly, clock.readClock());
 
         ShowRootDriver showRoot = new ShowRootDriver(state, pipeline, clock, timers, ages, environment);
-        this.showDispatcher = new ShowDispatcher(
-                environment,
-                timers,
-                showRoot,
-                new ShowRoomDriver(new PartRound.Context(state, rooms, pipeline, clock, timers, ages, environment)));
+        this.showRooms =
+                new ShowRoomDriver(new PartRound.Context(state, rooms, pipeline, clock, timers, ages, environment));
+        this.showDispatcher = new ShowDispatcher(environment, timers, showRoot, showRooms);
         this.router = new CommandRouter(
                 state, roomCommands, new ShowCommands(state, control, roomCommands), showRoot, releaser);
         this.deduplicator = new WriteDeduplicator(state.getArchive().getWriteOutcomes(), control);
@@ -307,10 +306,10 @@ public final class HostCommands {
         }
     }
 
-    /** A retry does not log its player lists, from which a player may have been erased. */
+    /** A retry does not log its player lists, from which a player may have been erased. A show that awaits the room goes first. */
     private LogRecord createOpeningRecord(HostRequest.OpenQuestion request, QuestionSettings settings) {
         Room room = state.findRoom(request.roomId());
-        return room != null && request.question() <= room.getLastQuestion()
+        return room != null && (request.question() <= room.getLastQuestion() || showRooms.isRoomReserved(room.getId()))
                 ? new LogRecord.ConfirmLeadership()
                 : new LogRecord.OpenQuestion(request.roomId(), request.question(), settings);
     }

@@ -117,6 +117,10 @@ final class PartRound {
         return unsealedRoomIds.isEmpty();
     }
 
+    boolean awaitsRoom(String roomId) {
+        return unsealedRoomIds.contains(roomId);
+    }
+
     int countSealedRooms() {
         return part.roomIds().size() - unsealedRoomIds.size();
     }

@@ -63,6 +63,11 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
                 .sealRooms(firstPromptEarliest, stopReason, onSealed);
     }
 
+    /** Returns whether a show's question is open in the room, or is the room's next one. */
+    boolean isRoomReserved(String roomId) {
+        return rounds.values().stream().anyMatch(round -> round.awaitsRoom(roomId));
+    }
+
     @Override
     public int countSealedRooms(ShowPart part) {
         PartRound round = rounds.get(new QuestionId(part.showId(), part.question()));

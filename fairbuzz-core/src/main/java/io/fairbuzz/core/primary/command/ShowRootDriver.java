@@ -155,8 +155,8 @@ final class ShowRootDriver implements ShowRoot {
             activeShows.remove(show.showId, show);
         } else {
             Room root = requireNonNull(state.findRoom(show.showId));
-            pending.headMap(root.getLastQuestion(), true)
-                    .values()
+            pending.headMap(root.getLastQuestion(), true).values().stream()
+                    .filter(question -> !roots.isDeliveryDeferred(root, question.question()))
                     .forEach(question -> publishTask(show, root, question));
             // An elimination needs the verdicts in the rooms, so their delivery precedes the next opening.
             if (pending.firstKey() > root.getLastQuestion()

@@ -1,0 +1,74 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.model.AnswerKey;
+import io.fairbuzz.core.model.Grading;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a show must decide alike for all of its rooms. ana and cal are in the room of {@link ShardFixture}, and ben and dan in another. */
+class ShowAcrossRoomsTest {
+    private final QuizFixture quiz = new QuizFixture(QuizFixture.Kind.SHOW, "ana", "ben", "cal", "dan");
+    private final ShardFixture shard = quiz.shard;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"regrade", "disqualification", "void", "void and failover"})
+    void busyRoomAdmitsTheSurvivorsAsOfTheShowsOpening(String judgement) {
+        quiz.playQuestion(quiz.createSettings(Grading.EXACT, "a"), "a", "a", "b", "b");
+        shard.openQuestion(2, 5000);
+        quiz.openQuestion(quiz.createSettings(Grading.EXACT, "a"), false, 1);
+
+        switch (judgement) {
+            case "regrade" -> quiz.regradeQuestion(1, 1, new AnswerKey(Grading.EXACT, List.of("b")));
+            case "disqualification" -> quiz.disqualifyPlayer(1, "ana");
+            default -> quiz.disqualifyPlayer(1, null);
+        }
+        if (judgement.contains("failover")) {
+            shard.restartFromSnapshot();
+            shard.advanceMillis(1000);
+        }
+        answerOwnQuestion();
+        shard.advanceMillis(1500);
+
+        assertThat(quiz.players.get("ana").prompt.question()).isEqualTo(3);
+        assertThat(quiz.players.values().stream().map(connection -> connection.eligible))
+                .containsExactly(true, true, false, false);
+        quiz.sendAnswers("a", "a");
+        assertThat(quiz.players.get("dan").frames).contains("outcome 1 count=1");
+    }
+
+    @Test
+    void busyRoomsNextQuestionDoesNotOvertakeTheShow() {
+        shard.openQuestion(1, 5000);
+        quiz.openQuestion(quiz.createSettings(Grading.EXACT, "a"), false, 0);
+
+        answerOwnQuestion();
+        while (quiz.players.get("ana").ruling == null) {
+            shard.advanceMillis(1);
+        }
+        var ownOpening = shard.openQuestion(2, 5000);
+        shard.advanceMillis(1000);
+        quiz.sendAnswers("a", "a", "a", "a");
+
+        assertThat(ownOpening.getNow(null)).isInstanceOf(HostReply.Failure.class);
+        assertThat(quiz.getWinner(1)).isEqualTo("ana");
+    }
+
+    /** ana's round trip exceeds her reaction by 900 ms. ben is 100 ms slower, and the nearest of his room. */
+    @ParameterizedTest
+    @ValueSource(strings = {"1500", "1969"})
+    void flagRestsOnTheMarginToTheShowsNextNearestAnswer(String choiceOfBen) {
+        quiz.playQuestion(quiz.createSettings(Grading.NEAREST, "1969"), "1969", choiceOfBen, "1", "2");
+
+        assertThat(quiz.players.get("ana").ruling.winner().flags().isEmpty()).isEqualTo(choiceOfBen.equals("1500"));
+    }
+
+    private void answerOwnQuestion() {
+        quiz.show.sendAnswer(quiz.players.get("ana"), 500, null);
+        quiz.show.sendAnswer(quiz.players.get("cal"), 600, null);
+    }
+}
