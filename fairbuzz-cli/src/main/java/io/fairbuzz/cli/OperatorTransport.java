@@ -9,6 +9,7 @@ import io.fairbuzz.server.transport.NodeTransport;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.util.List;
 
 /** Access to the peer ports of nodes, for commands that must work while no group has a leader. */
@@ -16,6 +17,10 @@ final class OperatorTransport {
     private OperatorTransport() {}
 
     static NodeTransport open(KeysDirectoryOption keysDirectory) throws IOException {
+        if (Files.notExists(keysDirectory.getPath().resolve("ca.key"))) {
+            throw new IOException("--keys-dir=" + keysDirectory.getPath()
+                    + " lacks ca.key. Use the directory from `cluster init`, not that of one node's certificate");
+        }
         NodeCredentials credentials =
                 CertificateAuthority.load(keysDirectory.getPath()).issue("operator");
         return new NettyNodeTransport(credentials, _ -> null, null, new SimpleMeterRegistry());

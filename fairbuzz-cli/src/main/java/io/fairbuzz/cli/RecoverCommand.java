@@ -47,6 +47,13 @@ final class RecoverCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Confirms that published rulings may be lost. Required.")
     private boolean dataLossAccepted;
 
+    @Option(
+            names = "--disks-may-be-old",
+            description =
+                    "Also resets groups whose surviving majority cannot prove its disks current. That ends their games,"
+                            + " and can discard rulings that those disks hold.")
+    private boolean disksMayBeOld;
+
     @Override
     public Integer call() throws IOException {
         if (!dataLossAccepted) {
@@ -55,7 +62,7 @@ final class RecoverCommand implements Callable<Integer> {
                             + " hold would be lost; add --accept-data-loss to continue");
         }
         RecoveryOverride override = new RecoveryOverride(
-                lostNodes.stream().map(NodeConfig::parseNodeId).toList(), groupId);
+                lostNodes.stream().map(NodeConfig::parseNodeId).toList(), groupId, disksMayBeOld);
         List<InetSocketAddress> addresses = OperatorTransport.parseAddresses(peers);
         try (NodeTransport transport = OperatorTransport.open(keysDirectory)) {
             List<RecoveryOverride.Outcome> outcomes = override.recoverGroups(transport, addresses);

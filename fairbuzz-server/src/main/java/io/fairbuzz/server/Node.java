@@ -50,6 +50,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +64,9 @@ public final class Node implements AutoCloseable {
      * recovery waits for other nodes, it opens after this delay, to serve /healthz and the shards of other nodes.
      */
     private static final Duration MAX_CLIENT_PORT_DELAY = Duration.ofSeconds(6);
+
+    /** Starts that fail this slowly never reach the start limit of {@code deploy/fairbuzz.service}. */
+    private static final Duration LISTEN_ADDRESS_TIMEOUT = Duration.ofMinutes(1);
 
     private final NodeConfig config;
     private final ClusterConfig clusterConfig;
@@ -114,17 +118,21 @@ public final class Node implements AutoCloseable {
      * Returns once both ports are bound; the node may still be joining the cluster.
      *
      * @param peerRoutes addresses to use in place of those that other nodes advertise, by node ID
+     * @param beforeJoin takes the node before its replicas spend their shutdown tokens. {@link #close} then waits for this method
      */
-    public static Node start(Settings settings, Map<String, HostPort> peerRoutes) throws IOException {
+    public static Node start(Settings settings, Map<String, HostPort> peerRoutes, Consumer<Node> beforeJoin)
+            throws IOException {
         Node node = new Node(settings);
         TemporaryDirectory.requireExecutableFiles();
         Thread.ofPlatform().name("store-library-loader").daemon().start(RocksStore::loadLibrary);
-        try {
-            node.startComponents(peerRoutes);
-            return node;
-        } catch (IOException | RuntimeException exception) {
-            node.closeComponents();
-            throw exception;
+        synchronized (node) {
+            try {
+                node.startComponents(peerRoutes, beforeJoin);
+                return node;
+            } catch (IOException | RuntimeException exception) {
+                node.closeComponents();
+                throw exception;
+            }
         }
     }
 
@@ -134,6 +142,9 @@ public final class Node implements AutoCloseable {
      */
     @Override
     public synchronized void close() {
+        if (components.isEmpty()) {
+            return;
+        }
         LOGGER.info("Stopping node {}", config.nodeId());
         ClusterAgent runningAgent = agent;
         AutomaticDrain drain = automaticDrain;
@@ -153,9 +164,11 @@ public final class Node implements AutoCloseable {
         LOGGER.info("Node {} has stopped", config.nodeId());
     }
 
-    private void startComponents(Map<String, HostPort> peerRoutes) throws IOException {
-        InetSocketAddress clientAddress = resolveListenAddress("client.listen", config.clientListen());
-        InetSocketAddress peerAddress = resolveListenAddress("peer.listen", config.peerListen());
+    private void startComponents(Map<String, HostPort> peerRoutes, Consumer<Node> beforeJoin) throws IOException {
+        InetSocketAddress clientAddress =
+                ListenAddresses.waitForAddress("client.listen", config.clientListen(), LISTEN_ADDRESS_TIMEOUT);
+        InetSocketAddress peerAddress =
+                ListenAddresses.waitForAddress("peer.listen", config.peerListen(), LISTEN_ADDRESS_TIMEOUT);
         ClientSecurity security = addComponent(ClientSecurity.start(securityConfig, clientAddress.getAddress()));
         DataDirectoryLock directoryLock =
                 addComponent(DataDirectoryLock.lockDirectory(config.dataDirectory(), config.nodeId()));
@@ -221,6 +234,8 @@ public final class Node implements AutoCloseable {
                 hostApi::configurePipeline,
                 meters);
 
+        // Runs after the agent has started its last replica, and before any closes.
+        components.push(replication::prepareShutdown);
         ClusterAgent newAgent = addComponent(new ClusterAgent(
                 config,
                 clusterConfig,
@@ -242,9 +257,8 @@ public final class Node implements AutoCloseable {
                                 shardCount,
                                 NodeCapacity.computeMaxMoveCount(eventLoopCount, portOptions.tlsContext() != null),
                                 standbyEnabled))));
-        // Runs before the replicas close.
-        components.push(replication::prepareShutdown);
         transport.listen(peerAddress);
+        beforeJoin.accept(this);
         newAgent.joinCluster();
         if (scaleDownFile != null) {
             automaticDrain = addComponent(AutomaticDrain.start(config.nodeId(), scaleDownFile, cluster, control));
@@ -296,14 +310,6 @@ public final class Node implements AutoCloseable {
         } catch (IOException exception) {
             throw new ConfigException("peer.tls_dir", directory, exception.toString());
         }
-    }
-
-    private static InetSocketAddress resolveListenAddress(String key, HostPort listenAddress) {
-        InetSocketAddress address = listenAddress.resolveAddress();
-        if (address.isUnresolved()) {
-            throw new ConfigException(key, listenAddress, "unknown host");
-        }
-        return address;
     }
 
     private <T extends AutoCloseable> T addComponent(T component) {

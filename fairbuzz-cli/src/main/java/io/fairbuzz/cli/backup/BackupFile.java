@@ -53,10 +53,15 @@ public final class BackupFile implements Closeable {
         }
     }
 
-    /** Returns the settings of a new cluster that can take the backup. */
+    /** Returns the settings of a new cluster that can take the backup. Refuses a damaged file, because that cluster takes no other. */
     public static Map<String, String> readClusterSettings(Path file) throws IOException {
         try (BackupFile backup = new BackupFile(file)) {
             Set<Integer> shards = backup.getPageCounts().keySet();
+            for (Map.Entry<Integer, Integer> shard : backup.getPageCounts().entrySet()) {
+                for (int page = 0; page < shard.getValue(); page++) {
+                    readEntry(backup.zip, getEntryName(shard.getKey(), page));
+                }
+            }
             return Map.of(
                     "cluster.read_only_shards",
                     shards.stream().map(String::valueOf).collect(Collectors.joining(",")),

@@ -64,8 +64,10 @@ public final class NodeCommand implements Callable<Integer> {
         LogOutput.installOutput();
         Thread.setDefaultUncaughtExceptionHandler(
                 (thread, failure) -> FatalError.halt("uncaught exception in thread " + thread.getName(), failure));
-        Node node = Node.start(Settings.loadFile(configFile, overrides), routes);
-        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown"));
+        Node.start(
+                Settings.loadFile(configFile, overrides),
+                routes,
+                node -> Runtime.getRuntime().addShutdownHook(new Thread(node::close, "node-shutdown")));
         Thread.currentThread().join();
         return 0;
     }

@@ -1,6 +1,7 @@
 package io.fairbuzz.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.cli.Main;
 import io.fairbuzz.cli.launcher.LocalCluster;
@@ -69,6 +70,8 @@ class BackupIT {
                             "--backup",
                             Files.write(directory.resolve("corrupted"), corrupted)))
                     .isOne();
+            assertThatThrownBy(() -> BackupFile.readClusterSettings(directory.resolve("corrupted")))
+                    .hasMessageContaining("is corrupt");
             assertThat(runCommand("restore", "--cluster", cluster.getManifestFile(), "--backup", backup))
                     .isZero();
 

@@ -55,7 +55,14 @@ class RecoverCommandIT extends ClusterFixture {
                     Duration.ofSeconds(90));
             assertThat(host.sendOnce(0, "GET", target, null).join().status()).isEqualTo(503);
             assertThat(runRecover(lostNodes, false)).isEqualTo(2);
-            assertThat(runRecover(lostNodes, true)).isZero();
+            if (lostNodes.equals("n1")) {
+                assertThat(runRecover(lostNodes, true))
+                        .as("while confirm-disk would keep more")
+                        .isEqualTo(1);
+                assertThat(runRecover(lostNodes, true, true)).isZero();
+            } else {
+                assertThat(runRecover(lostNodes, true)).isZero();
+            }
 
             cluster.waitUntilReady("n3");
             assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
@@ -262,11 +269,16 @@ class RecoverCommandIT extends ClusterFixture {
     }
 
     private int runRecover(String lostNodes, boolean acceptDataLoss) {
+        return runRecover(lostNodes, acceptDataLoss, false);
+    }
+
+    private int runRecover(String lostNodes, boolean acceptDataLoss, boolean disksMayBeOld) {
         return Main.createCommandLine()
                 .execute(
                         "recover",
                         "--keys-dir=" + directory.resolve("keys"),
                         "--lost=" + lostNodes,
+                        "--disks-may-be-old=" + disksMayBeOld,
                         "--peers=" + String.join(",", peerAddresses.values()),
                         "--accept-data-loss=" + acceptDataLoss);
     }

@@ -11,9 +11,14 @@ import java.util.List;
  *     could otherwise be confirmed by different quorums
  */
 public record DiskProof(List<Long> incarnations, List<String> witnesses) {
+    /** A replica with a current disk can carry a quorum before it has caught up, and may then need the next start of its peer to do so. */
+    public static boolean canBeConfirmedBy(ReplicaReport report) {
+        return report.stage() == Stage.RECOVERED || report.diskCurrent();
+    }
+
     /** Returns whether {@code report} shows that the start of {@code nodeId} which requested it is the first after the proof's. */
     boolean isConfirmedBy(ReplicaReport report, String nodeId) {
-        return report.stage() == Stage.RECOVERED
+        return canBeConfirmedBy(report)
                 && incarnations.contains(
                         report.incarnations().previousByNode().getOrDefault(nodeId, Incarnations.UNKNOWN));
     }

@@ -25,12 +25,19 @@ public record RecoveryPlan(
         List<String> survivors,
         List<String> newMembers,
         @Nullable HistoryReset reset) {
-    /** {@code peerNodes} are the nodes to which the operator can send the plan. {@code mappedNodes} are the group's replicas in the newest known map. {@code reports} must not be empty. */
+    /**
+     * Plans from {@code reports}, which must not be empty.
+     *
+     * @param peerNodes the nodes to which the operator can send the plan
+     * @param mappedNodes the group's replicas in the newest known map
+     * @param disksMayBeOld whether the operator permits a reset that a confirmation of the survivors' disks would avoid
+     */
     public static RecoveryPlan createPlan(
             List<ReplicaReport> reports,
             List<String> lostNodes,
             Set<String> peerNodes,
             List<String> mappedNodes,
+            boolean disksMayBeOld,
             RandomGenerator random) {
         String conflict = findConflict(reports, lostNodes);
         if (conflict != null) {
@@ -74,6 +81,15 @@ public record RecoveryPlan(
         historyLost |= rule.isGrowthPossible()
                 && !hasLeader
                 && listUnprovenDisks(reports, false).stream().anyMatch(survivors::contains);
+        List<String> lostDisks = listLostDisks(reports, lostNodes);
+        if (historyLost
+                && !disksMayBeOld
+                && memberSets.stream().noneMatch(memberSet -> containsQuorum(memberSet, lostDisks))) {
+            return createRefusal(
+                    "the disks of nodes " + listUnprovenDisks(reports, hasLeader)
+                            + " only lack a proof that they are current. If they are, run `fairbuzz confirm-disk` for them, which keeps"
+                            + " every ruling. Otherwise add --disks-may-be-old, which can discard published rulings that they hold");
+        }
         // A replica that was being added or removed can hold more than any surviving member. It then votes for none of
         // them.
         boolean membersChange = quorumLost || ((historyLost || !hasLeader) && !survivors.contains(best.nodeId()));

@@ -184,7 +184,11 @@ public final class RecoveryRule {
             List<String> fullMembers = findFullMembersIfGrowthIsPossible(best, reports);
             addOtherNodes(nodesToAsk, fullMembers);
             // An only member is its own confirming quorum, so the other nodes first get time to report a later log.
-            if (confirmedProof == null && !overriding && (fullMembers.isEmpty() || earlierVotesExpired)) {
+            if (confirmedProof == null
+                    && !overriding
+                    && (fullMembers.isEmpty() || earlierVotesExpired)
+                    // Such a proof needs a lease, which a start checks only if its own log has one member.
+                    && (!isSoleMember(best) || isSoleMember(local))) {
                 confirmedProof = diskProofs.stream()
                         .filter(proof -> isConfirmed(proof, memberSets, reports.values()))
                         .findFirst()
@@ -206,6 +210,11 @@ public final class RecoveryRule {
         }
         acceptRound(best, reports.values());
         return true;
+    }
+
+    private boolean isSoleMember(ReplicaReport report) {
+        return report.members().equals(List.of(localNodeId))
+                && report.oldMembers().isEmpty();
     }
 
     private void acceptRound(ReplicaReport best, Collection<ReplicaReport> reports) {

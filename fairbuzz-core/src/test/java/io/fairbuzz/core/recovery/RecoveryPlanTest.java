@@ -76,6 +76,18 @@ class RecoveryPlanTest {
         assertThat(plan.feasible()).isEqualTo(expectedFeasible);
     }
 
+    @Test
+    void survivingMajorityWithoutProofsIsResetOnlyOnRequest() {
+        List<ReplicaReport> reports = List.of(
+                createReport("b", 3, new LogPosition(3, 9), new LogPosition(3, 5)),
+                createReport("c", 3, new LogPosition(3, 4), new LogPosition(3, 4)));
+
+        RecoveryPlan plan = RecoveryPlan.createPlan(reports, List.of("a"), Set.of("b", "c"), MEMBERS, false, random);
+
+        assertThat(plan.feasible()).isFalse();
+        assertThat(plan.description()).contains("[b, c]", "confirm-disk", "--disks-may-be-old");
+    }
+
     /** Node "d" has logged its own removal as the leader. The others still need its vote or that of the lost node. */
     @Test
     void removedReplicaWithTheBestLogBecomesAMemberAgain() {
@@ -112,7 +124,8 @@ class RecoveryPlanTest {
                         null,
                         Stage.RECOVERED));
 
-        RecoveryPlan plan = RecoveryPlan.createPlan(reports, List.of("a"), Set.of("b", "c", "d"), oldMembers, random);
+        RecoveryPlan plan =
+                RecoveryPlan.createPlan(reports, List.of("a"), Set.of("b", "c", "d"), oldMembers, false, random);
 
         assertThat(plan.newMembers()).containsExactly("b", "c", "d");
         assertThat(plan.reset()).isNull();
@@ -130,7 +143,7 @@ class RecoveryPlanTest {
     }
 
     private RecoveryPlan planRecovery(ReplicaReport... reports) {
-        return RecoveryPlan.createPlan(List.of(reports), List.of("a"), Set.of("b", "c"), MEMBERS, random);
+        return RecoveryPlan.createPlan(List.of(reports), List.of("a"), Set.of("b", "c"), MEMBERS, true, random);
     }
 
     private static ReplicaReport createReport(
@@ -161,7 +174,8 @@ class RecoveryPlanTest {
     private ShardState recoverShard() {
         ReplicaReport report = new ReplicaReport(
                 "c", 1, new LogPosition(1, 5), MEMBERS, List.of(), List.of(), List.of(), null, Stage.RECOVERED);
-        HistoryReset reset = RecoveryPlan.createPlan(List.of(report), List.of("a", "b"), Set.of("c"), MEMBERS, random)
+        HistoryReset reset = RecoveryPlan.createPlan(
+                        List.of(report), List.of("a", "b"), Set.of("c"), MEMBERS, false, random)
                 .reset();
         ShardState state = new ShardState(new Archive(new MemoryStore()));
         LogRecord mark = new LogRecord.MarkHistoryLoss(

@@ -255,6 +255,17 @@ class RecoveryRuleTest {
         assertThat(rule.evaluateRound(reports.getLast(), reports, true)).isEqualTo(expected);
     }
 
+    /** "a" has become the only member on another machine, and is back on its former one. */
+    @Test
+    void proofIsNotConfirmedByASoleMembershipThatOnlyAnotherLogStates() {
+        RecoveryRule rule = new RecoveryRule("a", parseNodes("abc"));
+        rule.addDiskProof(new DiskProof(List.of(1L), List.of()));
+
+        rule.evaluateRound(createReport("a", 5, "abc"), List.of(createReport("d", 6, "a")), true);
+
+        assertThat(rule.getConfirmedProof()).isNull();
+    }
+
     @Test
     void survivorThatRestartsWhileItsReplacementsJoinNeedsOnlyTheirReports() {
         List<String> members = parseNodes("abc");

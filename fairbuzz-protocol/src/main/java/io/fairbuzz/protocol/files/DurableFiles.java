@@ -25,9 +25,12 @@ public final class DurableFiles {
         writeAndRename(file, temporaryFile -> Files.write(temporaryFile, content), StandardCopyOption.ATOMIC_MOVE);
     }
 
-    /** Creates {@code file}, which must not exist, with mode 0600. It appears only once it is complete. */
+    /** Creates {@code file}, which must not exist, with mode 0600. It appears only once it is complete, and SIGTERM leaves no part of it. */
     public static void createFile(Path file, ContentWriter writer) throws IOException {
-        writeAndRename(file, writer);
+        writeAndRename(file, temporaryFile -> {
+            temporaryFile.toFile().deleteOnExit();
+            writer.writeContent(temporaryFile);
+        });
     }
 
     private static void writeAndRename(Path file, ContentWriter writer, CopyOption... options) throws IOException {
@@ -41,11 +44,6 @@ public final class DurableFiles {
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-    }
-
-    /** Returns whether {@code file} belongs to an unfinished {@link #replaceFile} or {@link #createFile}. */
-    public static boolean isTemporaryFile(Path file) {
-        return file.getFileName().toString().startsWith(TEMPORARY_PREFIX);
     }
 
     /** Deletes what a crash during {@link #replaceFile} or {@link #createFile} left in {@code directory}. */

@@ -47,6 +47,10 @@ public final class ClusterAgent implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAgent.class);
     private static final long MAX_RECONCILE_INTERVAL_MILLIS = 2000;
     private static final long HANDOVER_POLL_MILLIS = 100;
+
+    /** Leaves time for the shutdown tokens within 10 s, the default stop timeout of Docker and Podman. */
+    private static final Duration BARE_MAJORITY_HANDOVER_TIMEOUT = Duration.ofSeconds(4);
+
     private static final int RECONNECT_SPREAD_INTERVAL_COUNT = 6;
     private static final Duration WAIT_LOG_INTERVAL = Duration.ofSeconds(10);
 
@@ -141,16 +145,35 @@ public final class ClusterAgent implements AutoCloseable {
 
     /**
      * Announces the shutdown, and blocks until this node leads no group and has no player, no peer can take them over,
-     * or {@code timeout} has passed. Its replicas stay assigned to it.
+     * or {@code timeout} has passed. Its replicas stay assigned to it. If its stop stops a group anyway, the handover is
+     * short, because that group needs a shutdown token to resume.
      */
     public void transferLeadershipAndPlayers(Duration timeout) throws InterruptedException {
         stopping = true;
         LockSupport.unpark(heartbeatThread);
         LockSupport.unpark(reconcileThread);
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (hasLeadershipOrPlayers() && System.nanoTime() - deadlineNanos < 0 && hasReadyPeer()) {
+        long startNanos = System.nanoTime();
+        while (hasLeadershipOrPlayers()) {
+            long timeoutNanos = isInBareMajority(cache.getMap(), node.nodeId())
+                    ? Math.min(timeout.toNanos(), BARE_MAJORITY_HANDOVER_TIMEOUT.toNanos())
+                    : timeout.toNanos();
+            long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
+            if (remainingNanos <= 0 || !hasReadyPeer(remainingNanos)) {
+                return;
+            }
             Thread.sleep(HANDOVER_POLL_MILLIS);
         }
+    }
+
+    /** Returns whether a group with several replicas has a majority only with {@code nodeId}. */
+    static boolean isInBareMajority(ClusterMap map, String nodeId) {
+        return map.getAssignments().stream()
+                .map(Assignment::replicas)
+                .filter(nodeIds -> nodeIds.size() > 1 && nodeIds.contains(nodeId))
+                .anyMatch(nodeIds -> nodeIds.stream()
+                                .filter(otherId -> !otherId.equals(nodeId) && map.isLive(otherId))
+                                .count()
+                        == nodeIds.size() / 2);
     }
 
     /** Stops the agent's threads. The replicas keep running until their owners are closed. */
@@ -312,7 +335,8 @@ public final class ClusterAgent implements AutoCloseable {
                     groups.getCompletedMoveVersion(shard),
                     status.disagreeingNodes(),
                     status.leader() == null,
-                    status.members().size()));
+                    status.members().size(),
+                    status.lacksWatermark()));
         });
         ClusterMap map = cache.getMap();
         Member member = new Member(
@@ -345,16 +369,22 @@ public final class ClusterAgent implements AutoCloseable {
                         .anyMatch(node.nodeId()::equals);
     }
 
-    /** Returns false when the whole cluster shuts down at once. */
-    private boolean hasReadyPeer() {
+    /** Returns false when the whole cluster shuts down at once. A silent peer does not delay another's answer. */
+    private boolean hasReadyPeer(long timeoutNanos) {
         ClusterMap map = cache.getMap();
-        List<CompletableFuture<Boolean>> probes = replicas.getLogs().keySet().stream()
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        CompletableFuture<?>[] probes = replicas.getLogs().keySet().stream()
                 .flatMap(shard -> map.getHosts(shard).stream())
                 .distinct()
                 .filter(nodeId -> !nodeId.equals(node.nodeId()))
-                .map(nodeId ->
-                        client.probeNode(nodeId).handle((heartbeat, failure) -> failure == null && heartbeat.ready()))
-                .toList();
-        return probes.stream().anyMatch(CompletableFuture::join);
+                .map(nodeId -> client.probeNode(nodeId).thenAccept(heartbeat -> {
+                    if (heartbeat.ready()) {
+                        result.complete(true);
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        CompletableFuture.allOf(probes).whenComplete((_, _) -> result.complete(false));
+        return result.completeOnTimeout(false, timeoutNanos, TimeUnit.NANOSECONDS)
+                .join();
     }
 }

@@ -5,6 +5,7 @@ import io.fairbuzz.server.cluster.map.MapChange;
 import io.fairbuzz.server.cluster.map.MapFile;
 import io.fairbuzz.server.replication.storage.ReplicaDirectory;
 import io.fairbuzz.server.replication.storage.ReplicaDirectory.Owner;
+import io.fairbuzz.server.shard.ShardHost;
 import io.fairbuzz.server.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -103,10 +104,11 @@ public final class ClusterIdentity {
     }
 
     private List<String> listStoredGroupIds() throws IOException {
-        List<Path> shardDirectories = Directories.listFiles(Files.createDirectories(dataDirectory.resolve("shards")));
         return Stream.concat(
                         Stream.of(ControlReplica.GROUP_ID),
-                        shardDirectories.stream().map(path -> path.getFileName().toString()))
+                        ShardHost.listStoredShards(dataDirectory.resolve("shards")).stream()
+                                .sorted()
+                                .map(ShardHost::getGroupId))
                 .filter(groupId -> Files.exists(getDirectory(groupId).path()))
                 .toList();
     }

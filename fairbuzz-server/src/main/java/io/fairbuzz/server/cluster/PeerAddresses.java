@@ -7,18 +7,27 @@ import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
 import io.fairbuzz.server.transport.AddressResolver;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves node IDs. If a seed and the cached map disagree, connection attempts alternate between them: the map is stale
- * after all control members have changed address, and the seed after one has.
+ * after all control members have changed address, and the seed after one has. They also try a member's unregistered
+ * address while the control group has no leader, because the election may need that member.
  */
 public final class PeerAddresses implements AddressResolver {
+    private static final Duration UNREGISTERED_ADDRESS_LIFETIME = Duration.ofSeconds(10);
+
+    private record UnregisteredAddress(HostPort address, long reportedAtNanos) {}
+
     private final ClusterView view;
+    private final Map<String, UnregisteredAddress> unregisteredAddresses = new ConcurrentHashMap<>();
     private final Map<String, HostPort> seedAddresses = new HashMap<>();
     private final Map<String, HostPort> routes;
     private final Map<String, HostPort> lastDialedAddresses = new ConcurrentHashMap<>();
@@ -39,6 +48,16 @@ public final class PeerAddresses implements AddressResolver {
         reportedAddresses.put(nodeId, address);
     }
 
+    /** Takes the address of a heartbeat. With a control leader, only the map may move a node ID to another process. */
+    void recordHeartbeatAddress(String nodeId, HostPort address, boolean hasControlLeader) {
+        Member member = view.findMember(nodeId);
+        if (hasControlLeader || member == null || member.peerAddress().equals(address)) {
+            unregisteredAddresses.remove(nodeId);
+        } else {
+            unregisteredAddresses.put(nodeId, new UnregisteredAddress(address, System.nanoTime()));
+        }
+    }
+
     @Override
     public @Nullable InetSocketAddress findAddress(String nodeId) {
         HostPort address = routes.containsKey(nodeId) ? routes.get(nodeId) : selectAddress(nodeId);
@@ -51,9 +70,19 @@ public final class PeerAddresses implements AddressResolver {
         if (member == null) {
             return seedAddress != null ? seedAddress : reportedAddresses.get(nodeId);
         }
-        return seedAddress == null
-                ? member.peerAddress()
-                : lastDialedAddresses.compute(
-                        nodeId, (_, last) -> seedAddress.equals(last) ? member.peerAddress() : seedAddress);
+        List<HostPort> candidates = Stream.of(seedAddress, member.peerAddress(), findUnregisteredAddress(nodeId))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+        return lastDialedAddresses.compute(
+                nodeId,
+                (_, last) -> candidates.get(last == null ? 0 : (candidates.indexOf(last) + 1) % candidates.size()));
+    }
+
+    private @Nullable HostPort findUnregisteredAddress(String nodeId) {
+        UnregisteredAddress entry = unregisteredAddresses.get(nodeId);
+        return entry != null && System.nanoTime() - entry.reportedAtNanos() < UNREGISTERED_ADDRESS_LIFETIME.toNanos()
+                ? entry.address()
+                : null;
     }
 }

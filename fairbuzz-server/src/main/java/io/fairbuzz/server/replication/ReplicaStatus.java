@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param members voting members according to the local log; empty until this replica has received any
  * @param recoveryWaitingFor members whose reports this replica still needs before it may take part
  * @param disagreeingNodes members whose digest of the applied entries differs from this replica's
+ * @param lacksWatermark whether shared memory is unavailable, so that the next start cannot prove its disk current
  */
 public record ReplicaStatus(
         String groupId,
@@ -20,4 +21,5 @@ public record ReplicaStatus(
         List<String> members,
         boolean recovering,
         List<String> recoveryWaitingFor,
-        List<String> disagreeingNodes) {}
+        List<String> disagreeingNodes,
+        boolean lacksWatermark) {}

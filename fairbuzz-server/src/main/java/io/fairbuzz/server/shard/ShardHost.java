@@ -121,6 +121,11 @@ public final class ShardHost implements AutoCloseable {
 
     /** Returns the shards that have a directory, running or not. */
     public Set<Integer> listStoredShards() throws IOException {
+        return listStoredShards(directory);
+    }
+
+    /** Ignores each entry of {@code directory} that is not named like a group. */
+    public static Set<Integer> listStoredShards(Path directory) throws IOException {
         return Directories.listFiles(Files.createDirectories(directory)).stream()
                 .map(path -> GROUP_ID.matcher(path.getFileName().toString()))
                 .filter(Matcher::matches)

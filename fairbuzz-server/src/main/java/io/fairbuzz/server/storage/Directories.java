@@ -22,6 +22,13 @@ public final class Directories {
         }
     }
 
+    /** Omits hidden files: those of a file manager, and the temporary ones of {@link DurableFiles}. */
+    public static List<Path> listVisibleFiles(Path directory) throws IOException {
+        return listFiles(directory).stream()
+                .filter(file -> !file.getFileName().toString().startsWith("."))
+                .toList();
+    }
+
     /**
      * Like {@link #deleteRecursively}, but a crash leaves {@code directory} whole or absent. {@link #finishDeletion} removes the rest.
      * Calls for one parent directory must not overlap.

@@ -6,13 +6,24 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves a destination and opens a TCP connection to it, without blocking. */
+/**
+ * Resolves a destination and opens a TCP connection to it, without blocking.
+ *
+ * @param addressIndexes for each host name with several addresses, the one to dial. A failed attempt selects the next
+ */
 record Connector(
         SslContext sslContext,
         AddressResolver resolver,
-        @Nullable InetAddress sourceAddress) {
+        @Nullable InetAddress sourceAddress,
+        Map<InetSocketAddress, Integer> addressIndexes) {
+
+    Connector(SslContext sslContext, AddressResolver resolver, @Nullable InetAddress sourceAddress) {
+        this(sslContext, resolver, sourceAddress, new ConcurrentHashMap<>());
+    }
 
     void connect(Channel channel, Destination destination, ChannelPromise promise) {
         InetSocketAddress address = switch (destination) {
@@ -27,12 +38,24 @@ record Connector(
         } else {
             Thread.ofPlatform().daemon().name("transport-resolver").start(() -> {
                 try {
-                    InetAddress host = InetAddress.getAllByName(address.getHostString())[0];
+                    InetAddress host = selectHost(address, InetAddress.getAllByName(address.getHostString()), promise);
                     channel.connect(new InetSocketAddress(host, address.getPort()), source, promise);
                 } catch (UnknownHostException e) {
                     promise.tryFailure(e);
                 }
             });
         }
+    }
+
+    InetAddress selectHost(InetSocketAddress address, InetAddress[] hosts, ChannelPromise attempt) {
+        int index = addressIndexes.getOrDefault(address, 0) % hosts.length;
+        if (hosts.length > 1) {
+            attempt.addListener(result -> {
+                if (!result.isSuccess()) {
+                    addressIndexes.put(address, index + 1);
+                }
+            });
+        }
+        return hosts[index];
     }
 }

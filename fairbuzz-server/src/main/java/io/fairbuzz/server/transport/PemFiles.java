@@ -34,12 +34,15 @@ public final class PemFiles {
 
     private PemFiles() {}
 
-    /** Returns at least one certificate. Refuses a file with an incomplete block, which the JDK skips silently. */
+    /** Returns at least one certificate, in PEM or DER. Refuses a file with an incomplete block, which the JDK skips silently. */
     public static List<X509Certificate> readCertificates(Path file) throws IOException {
-        String content = readText(file);
+        byte[] bytes = Files.readAllBytes(file);
+        String content = AsciiText.decodeText(ByteBuffer.wrap(bytes));
+        // A DER certificate is a SEQUENCE whose length takes two bytes.
+        boolean isDer = bytes.length > 1 && bytes[0] == 0x30 && bytes[1] == (byte) 0x82;
         try {
             Collection<? extends Certificate> certificates = CertificateFactory.getInstance("X.509")
-                    .generateCertificates(new ByteArrayInputStream(content.getBytes(US_ASCII)));
+                    .generateCertificates(new ByteArrayInputStream(isDer ? bytes : content.getBytes(US_ASCII)));
             if (certificates.isEmpty()) {
                 throw new CertificateException("the file is empty");
             }

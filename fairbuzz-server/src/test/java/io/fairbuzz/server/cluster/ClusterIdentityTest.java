@@ -43,6 +43,19 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void copyUnderAnotherNameAndHiddenFilesAreIgnored() throws IOException {
+        Path own = createDataDirectory("own", "one", "n1");
+        Files.move(own.resolve("shards/shard-0"), own.resolve("shards/shard-0.bak"));
+        Files.createFile(
+                Files.createDirectories(own.resolve("shards/shard-0/raft/log")).resolve(".DS_Store"));
+        ClusterIdentity identity = createIdentity(own, "n1");
+
+        identity.verifyDirectory();
+
+        assertThat(identity.claimReplica("shard-0").resolve("log/owner")).exists();
+    }
+
+    @Test
     void replicaWithoutAnOwnerIsRefused() throws IOException {
         Path own = createDataDirectory("own", "one", "n1");
         Path log = own.resolve("shards/shard-0/raft/log");

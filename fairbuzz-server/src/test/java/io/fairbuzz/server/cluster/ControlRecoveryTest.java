@@ -105,4 +105,26 @@ class ControlRecoveryTest {
         assertThat(fixture.getStatus().questionsCanRun()).isTrue();
         assertThat(fixture.getStatus().shards()).allMatch(shard -> shard.state().equals("degraded"));
     }
+
+    @Test
+    void questionsCanRunWhileOnlyTheFirstReplacementHasJoined() {
+        fixture.runningNodes.keySet().removeAll(Set.of("n1", "n2"));
+        fixture.recovered = true;
+        fixture.addNodes(1, Integer.MAX_VALUE, 1);
+        fixture.runSeconds(2 * PlannerFixture.REBUILD_DELAY_SECONDS);
+
+        assertThat(fixture.map.getHosts(0)).contains("n4");
+        assertThat(fixture.getStatus().questionsCanRun()).isTrue();
+        assertThat(fixture.getStatus().risks()).noneMatch(risk -> risk.contains("fairbuzz recover"));
+    }
+
+    @Test
+    void nodeIsInABareMajorityOnlyWhileAnotherReplicaIsDown() {
+        assertThat(ClusterAgent.isInBareMajority(fixture.map, "n2")).isFalse();
+
+        fixture.runningNodes.remove("n3");
+        fixture.runSeconds(8);
+
+        assertThat(ClusterAgent.isInBareMajority(fixture.map, "n2")).isTrue();
+    }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.server.cluster.map.MapCache;
 import io.fairbuzz.server.cluster.planning.PlannerFixture;
+import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
 import java.util.List;
 import java.util.Map;
@@ -20,5 +21,20 @@ class PeerAddressesTest {
         assertThat(List.of("n1", "n2", "n1", "n2", "n1", "n3"))
                 .map(nodeId -> addresses.findAddress(nodeId).getHostString())
                 .containsExactly("other", "n2", "n1", "n2", "other", "n3");
+    }
+
+    @Test
+    void unregisteredAddressIsTriedOnlyWithoutAControlLeader() {
+        MapCache cache = new MapCache(0, List.of());
+        cache.acceptChanges(List.of(PlannerFixture.formCluster(3).map.toSnapshot()));
+        PeerAddresses addresses = new PeerAddresses(cache, List.of(), Map.of());
+
+        addresses.recordHeartbeatAddress("n1", HostPort.parse("moved:1"), false);
+        addresses.recordHeartbeatAddress("n2", HostPort.parse("duplicate:1"), false);
+        addresses.recordHeartbeatAddress("n2", HostPort.parse("duplicate:1"), true);
+
+        assertThat(List.of("n1", "n1", "n1", "n2", "n2"))
+                .map(nodeId -> addresses.findAddress(nodeId).getHostString())
+                .containsExactly("n1", "moved", "n1", "n2", "n2");
     }
 }

@@ -139,7 +139,7 @@ class PeerProbesTest {
                 mapVersion > 0,
                 0,
                 new DiskSpace(1, 1),
-                List.of(new Heartbeat.ReplicaReport(0, false, false, 1, 1, 0, 0, List.of(), leaderless, 3)),
+                List.of(new Heartbeat.ReplicaReport(0, false, false, 1, 1, 0, 0, List.of(), leaderless, 3, false)),
                 load,
                 List.of(),
                 List.of(),

@@ -51,6 +51,7 @@ public record Heartbeat(
      * @param disagreeingNodes members whose digest of the applied entries differs
      * @param leaderless whether the replica has no contact with a leader; false before release 0.4.0
      * @param memberCount that in the replica's log, which {@code recover} can make lower than the map's; 0 before release 0.4.0
+     * @param lacksWatermark see {@code ReplicaStatus}; false from release 0.5.0
      */
     public record ReplicaReport(
             int shard,
@@ -62,7 +63,8 @@ public record Heartbeat(
             long completedMoveVersion,
             List<String> disagreeingNodes,
             boolean leaderless,
-            int memberCount) {
+            int memberCount,
+            boolean lacksWatermark) {
         public boolean isReplicating() {
             return !recovering && !leaderless;
         }

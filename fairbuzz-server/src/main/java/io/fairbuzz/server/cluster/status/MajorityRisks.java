@@ -32,15 +32,15 @@ final class MajorityRisks {
         this.isSilent = isSilent;
     }
 
-    /** {@code memberCount} is that in the group's log, which {@code recover} can make lower than the map's. */
-    void addGroup(Assignment assignment, int memberCount, List<ReplicaStatus> replicas) {
+    /** {@code memberCount} is that in the group's log, which {@code recover} can make lower than the map's. {@code joinedCount} running members are not yet among the map's replicas. */
+    void addGroup(Assignment assignment, int memberCount, int joinedCount, List<ReplicaStatus> replicas) {
         if (!assignment.isPermanent()) {
             return;
         }
         int majorityCount = memberCount / 2 + 1;
         Set<String> silentIds =
                 assignment.replicas().stream().filter(isSilent).collect(Collectors.toCollection(TreeSet::new));
-        int neededCount = majorityCount - (assignment.replicas().size() - silentIds.size());
+        int neededCount = majorityCount - (assignment.replicas().size() + joinedCount - silentIds.size());
         if (neededCount > 0) {
             groupsByRestart
                     .computeIfAbsent(new Restart(neededCount, silentIds), _ -> new ArrayList<>())

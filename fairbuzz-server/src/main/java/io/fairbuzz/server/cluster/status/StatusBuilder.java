@@ -163,6 +163,11 @@ public final class StatusBuilder {
                     heartbeat.disk().freeBytes() >> 20,
                     heartbeat.disk().totalBytes() >> 20));
         }
+        if (heartbeat.replicas().stream().anyMatch(ReplicaReport::lacksWatermark)) {
+            risks.add(
+                    "Node " + member.nodeId()
+                            + " cannot write its watermarks, so a restart of its process while another node is down would stop their shards. Give it a writable tmpfs at /dev/shm, and restart it.");
+        }
         for (String followerId : heartbeat.unreachableFollowerIds()) {
             if (findAbsenceState(followerId) == null) {
                 risks.add(
@@ -265,9 +270,17 @@ public final class StatusBuilder {
         int memberCount = leaderReport == null || leaderReport.memberCount() == 0
                 ? members.size()
                 : Math.min(members.size(), leaderReport.memberCount());
-        majorityRisks.addGroup(assignment, memberCount, replicas);
+        // A move can add its members one by one. Only a member catches up.
+        List<String> joinedIds = assignment.getHosts().stream()
+                .filter(nodeId -> leader != null && !assignment.replicas().contains(nodeId))
+                .filter(nodeId -> {
+                    ReplicaReport report = heartbeats.findReplica(nodeId, assignment.shard());
+                    return report != null && report.isReplicating();
+                })
+                .toList();
+        majorityRisks.addGroup(assignment, memberCount, joinedIds.size(), replicas);
         long silentCount = assignment.replicas().stream().filter(this::isSilent).count();
-        if (leader == null || 2 * (members.size() - silentCount) <= memberCount) {
+        if (leader == null || 2 * (members.size() + joinedIds.size() - silentCount) <= memberCount) {
             risks.add(name + (leader == null ? " has no leader" : " has no majority") + detail);
             return "unavailable";
         } else if (!problems.isEmpty()) {

@@ -434,9 +434,20 @@ public final class RaftNode extends NodeImpl implements RaftControl {
     /** Replaces the members without a log entry, so only until a restart. The next leader logs them. */
     @Override
     public void resetMembers(List<String> members) {
-        Status status = resetPeers(createConfiguration(members));
-        if (!status.isOk()) {
-            throw new ReplicationException("groupId=" + getGroupId() + " cannot change its members: " + status);
+        writeLock.lock();
+        try {
+            Status status = resetPeers(createConfiguration(members));
+            if (!status.isOk()) {
+                throw new ReplicationException("groupId=" + getGroupId() + " cannot change its members: " + status);
+            }
+            // The library changes nothing if the new half of a joint configuration equals the argument.
+            ConfigurationEntry configuration = (ConfigurationEntry) CONFIGURATION.get(this);
+            if (!configuration.isStable()) {
+                configuration.getOldConf().reset();
+                becomeFollower(getTerm() + 1, false, "an operator replaced the members");
+            }
+        } finally {
+            writeLock.unlock();
         }
     }
 

@@ -168,17 +168,20 @@ public final class ReplicaRecovery {
         });
     }
 
-    /** Selects the witnesses for {@link #storeShutdownToken}. */
+    /** Selects the witnesses for {@link #storeShutdownToken}. A start that has spent its token may still need their reports for its own proof. */
     public CompletableFuture<Void> prepareShutdown() {
         return CompletableFuture.supplyAsync(admission::createReport, replicaExecutor)
-                .thenCompose(local -> RecoveryMessages.requestReports(
-                        context.transport(),
-                        local.members().stream()
-                                .filter(nodeId -> !nodeId.equals(local.nodeId()))
-                                .toList(),
-                        new RecoveryMessages.ReportRequest(groupId, null)))
+                .thenCompose(local -> collectReports(local.members().stream()
+                        .filter(nodeId -> !nodeId.equals(local.nodeId()))
+                        .toList()))
                 .thenAcceptAsync(
-                        reports -> witnesses = admission.getEvidence().selectWitnesses(reports), replicaExecutor);
+                        reports -> {
+                            if (admission.getStage() == Stage.COLLECTING) {
+                                admission.evaluateRound(reports, false);
+                            }
+                            witnesses = admission.getEvidence().selectWitnesses(reports);
+                        },
+                        replicaExecutor);
     }
 
     /** The Raft node and the replica's thread must have stopped. */

@@ -3,7 +3,6 @@ package io.fairbuzz.server.replication.recovery;
 import io.fairbuzz.core.recovery.DiskProof;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.ReplicaReport;
-import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.server.replication.storage.StoredValue;
 import java.io.IOException;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one replica knows for and against the claim that a disk is current: its own, or that of a peer. Thread-safe. */
@@ -28,8 +28,10 @@ public final class DiskEvidence {
     /** The witnesses of the token that this start has found. */
     private volatile List<String> tokenWitnesses = List.of();
 
-    /** Members that may not have seen this start after an operator has admitted it, and would confirm the proof of an earlier one. */
-    private final Set<String> uninformedNodes = ConcurrentHashMap.newKeySet();
+    /** The nodes that have seen this start. Any other would confirm the proof of an earlier one, and perhaps not that of this one. */
+    private final Set<String> informedNodes = ConcurrentHashMap.newKeySet();
+
+    private volatile boolean admittedWithOldDisk;
 
     DiskEvidence(
             RaftControl node,
@@ -69,7 +71,7 @@ public final class DiskEvidence {
     public List<String> selectWitnesses(List<ReplicaReport> reports) {
         List<String> members = node.readState().members();
         List<String> witnesses = reports.stream()
-                .filter(report -> report.stage() == Stage.RECOVERED)
+                .filter(DiskProof::canBeConfirmedBy)
                 .map(ReplicaReport::nodeId)
                 .filter(nodeId -> members.contains(nodeId) && !nodeId.equals(localNodeId))
                 .toList();
@@ -87,7 +89,7 @@ public final class DiskEvidence {
             environment
                     .logger()
                     .warn(
-                            "groupId={} cannot store its shutdown token, and will wait for its other members",
+                            "groupId={} cannot store its shutdown token, and will wait for its other members after a reboot",
                             node.getGroupId(),
                             e);
         }
@@ -100,6 +102,15 @@ public final class DiskEvidence {
 
     Map<String, LogPosition> getPeerPromises() {
         return Map.copyOf(promisesByNode);
+    }
+
+    /** Keeps the evidence that the admission then removes, by raising the term and the watermark. */
+    void recordAdmission(ReplicaReport local, List<ReplicaReport> reports) {
+        admittedWithOldDisk = findOldDiskEvidence(local, reports) != null;
+    }
+
+    boolean wasAdmittedWithOldDisk() {
+        return admittedWithOldDisk;
     }
 
     /** Returns why this waiting replica's disk cannot be current, or null. An empty log alone is no evidence against other replicas. */
@@ -130,21 +141,26 @@ public final class DiskEvidence {
         return tokenSpent ? List.of() : tokenWitnesses;
     }
 
-    /** Returns the nodes to which this replica must keep sending a report request with its incarnation. */
+    /** Returns the members that may not know this replica's incarnation, or whose own it does not know. A report request exchanges both. */
     public List<String> listUninformedNodes() {
-        if (!uninformedNodes.isEmpty()) {
-            RaftControl.RaftState state = node.readState();
-            uninformedNodes.removeIf(nodeId ->
-                    !state.members().contains(nodeId) && !state.oldMembers().contains(nodeId));
-        }
-        return uninformedNodes.stream().sorted().toList();
+        RaftControl.RaftState state = node.readState();
+        return Stream.concat(state.members().stream(), state.oldMembers().stream())
+                .distinct()
+                .filter(nodeId ->
+                        !nodeId.equals(localNodeId) && !(informedNodes.contains(nodeId) && watermark.knowsPeer(nodeId)))
+                .toList();
     }
 
+    /** Takes the replies to requests that stated this replica's incarnation. */
     public void markInformed(List<ReplicaReport> reports) {
-        reports.forEach(report -> uninformedNodes.remove(report.nodeId()));
+        for (ReplicaReport report : reports) {
+            watermark.recordPeerReport(report.nodeId(), report.incarnations().current());
+            informedNodes.add(report.nodeId());
+        }
     }
 
-    void markUninformed(List<String> nodeIds) {
-        uninformedNodes.addAll(nodeIds);
+    /** An operator's plan can make the other replicas forget this start. */
+    void markUninformed() {
+        informedNodes.clear();
     }
 }

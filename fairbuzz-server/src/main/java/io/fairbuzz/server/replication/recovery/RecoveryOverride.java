@@ -30,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  * any entry that only those nodes or wiped disks held.
  *
  * @param groupId the only group to recover, or null for every group on the peers
+ * @param disksMayBeOld see {@link RecoveryPlan#createPlan}
  */
 public record RecoveryOverride(
-        List<String> lostNodes, @Nullable String groupId) {
-    /** The command of release 0.4.0 states no version. Its plans can apply entries that were never committed. */
-    public static final int VERSION = 5;
+        List<String> lostNodes, @Nullable String groupId, boolean disksMayBeOld) {
+    /**
+     * The command of release 0.4.0 states no version, and its plans can apply entries that were never committed. Those of version 5 discard
+     * entries of disks that only lack a proof.
+     */
+    public static final int VERSION = 6;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(20);
@@ -118,7 +122,10 @@ public record RecoveryOverride(
                                 ? "NOT recovered, because all its replicas " + replicas
                                         + " are lost. Restore a backup, or"
                                         + " start those nodes with empty disks and repeat the command without them in --lost"
-                                : "NOT recovered, because --peers lacks its survivors " + survivors));
+                                : nodes.stream().map(NodeReport::nodeId).anyMatch(survivors::contains)
+                                        ? "NOT recovered, because its survivors " + survivors
+                                                + " have not started it yet. Repeat the command"
+                                        : "NOT recovered, because --peers lacks its survivors " + survivors));
             }
         });
         return outcomes;
@@ -176,6 +183,7 @@ public record RecoveryOverride(
                                     lostNodes,
                                     peerNodes,
                                     mappedReplicas.getOrDefault(id, List.of()),
+                                    disksMayBeOld,
                                     new SecureRandom()),
                             reports));
         });

@@ -318,6 +318,7 @@ public final class ReplicaAdmission {
             watermark.recordConfirmation(proof, local.term(), local.lastLogPosition());
         }
         if (stage == Stage.COLLECTING && complete) {
+            evidence.recordAdmission(local, reports);
             startCatchingUp(local.wiped());
         }
     }
@@ -333,7 +334,7 @@ public final class ReplicaAdmission {
             return "groupId={} may have lost rulings with the disks of nodes {}. Restore a disk, or see `fairbuzz recover --help`";
         }
         return readRule(RecoveryRule::isGrowthPossible)
-                ? "groupId={} lacks members since a recovery, and this disk may predate their replacement. Start nodes {} or their replacements. If none has joined, see `fairbuzz confirm-disk --help`, or repeat `fairbuzz recover` if this disk may be old"
+                ? "groupId={} lacks members since a recovery, and this disk may predate their replacement. Start nodes {} or their replacements. If none has joined, see `fairbuzz confirm-disk --help`, or repeat `fairbuzz recover` with --disks-may-be-old"
                 : "groupId={} cannot take part until nodes {} report. Start them. If that is impossible, see `fairbuzz confirm-disk --help` for a current disk, and otherwise `fairbuzz recover --help`";
     }
 
@@ -429,19 +430,21 @@ public final class ReplicaAdmission {
                 : 0;
     }
 
-    /** Applies a {@code DiskConfirmation} from the next round on. Returns false, and changes nothing, if a waiting replica is wiped. */
+    /**
+     * Applies a {@code DiskConfirmation} from the next round on. Returns false, and changes nothing, if a waiting replica is wiped. One that is
+     * catching up needs the statement if the holder of the best log has failed since its report.
+     */
     public boolean declareDiskCurrent() {
-        if (stage != Stage.COLLECTING) {
+        if (stage == Stage.RECOVERED || evidence.wasAdmittedWithOldDisk()) {
             return true;
         }
         if (createReport().wiped()) {
-            return false;
+            return stage != Stage.COLLECTING;
         }
         environment.logger().warn("groupId={} has a current disk according to an operator", node.getGroupId());
         synchronized (rule) {
             rule.declareDiskCurrent();
         }
-        evidence.markUninformed(getNodesToAsk());
         return true;
     }
 
@@ -480,7 +483,7 @@ public final class ReplicaAdmission {
             survivingPosition = bestPosition;
         }
         soleSurvivor = plan.survivors().size() == 1;
-        evidence.markUninformed(getNodesToAsk());
+        evidence.markUninformed();
         evaluateReports(reports, local -> rule.evaluateOverride(local, reports, lostNodes));
         if (stage == Stage.COLLECTING) {
             throw new ReplicationException(

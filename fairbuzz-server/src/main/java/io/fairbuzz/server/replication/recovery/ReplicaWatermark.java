@@ -42,6 +42,9 @@ public final class ReplicaWatermark implements AutoCloseable {
     /** The successive starts whose promises, and all earlier ones, the watermark covers. */
     private final List<Long> coveredIncarnations;
 
+    /** The witnesses of a planned stop, until the next start has a proof of its own. */
+    private List<String> witnesses;
+
     /** Never stored, because this replica misses the starts of others while it does not run. */
     private final SequencedMap<String, Peer> peers = new LinkedHashMap<>();
 
@@ -68,6 +71,7 @@ public final class ReplicaWatermark implements AutoCloseable {
         position = previous.position();
         coveredIncarnations =
                 new ArrayList<>(sameCluster || "".equals(previous.clusterId()) ? previous.incarnations() : List.of());
+        witnesses = previous.witnesses();
         incarnation = previous.lastIncarnation() == Incarnations.UNKNOWN
                         || previous.incarnations().contains(previous.lastIncarnation())
                 ? random.nextLong(1, Long.MAX_VALUE)
@@ -81,14 +85,14 @@ public final class ReplicaWatermark implements AutoCloseable {
 
     /** Discards the proof unless the previous process ran within the last {@code leaseMillis}. Must precede {@link #verifyDisk}. */
     synchronized void requireLease(long leaseMillis) {
-        if (Math.abs(file.getPreviousContentAgeMillis()) >= leaseMillis) {
+        if (file.getPreviousContentAgeMillis() >= leaseMillis) {
             coveredIncarnations.clear();
         }
     }
 
     /** Shows the next start that this process was still running. */
     public synchronized void renewLease() {
-        recordTerm(term);
+        writeContent();
     }
 
     /** Takes the state that the start has loaded, and returns the earlier incarnations whose promises it fulfills. */
@@ -105,7 +109,7 @@ public final class ReplicaWatermark implements AutoCloseable {
             coveredIncarnations.clear();
         }
         writeContent();
-        return new DiskProof(List.copyOf(coveredIncarnations), List.of());
+        return new DiskProof(List.copyOf(coveredIncarnations), witnesses);
     }
 
     /** Returns whether {@link #verifyDisk} has found the disk behind the watermark of its cluster. False once the replica is admitted. */
@@ -132,6 +136,7 @@ public final class ReplicaWatermark implements AutoCloseable {
     private void coverIncarnations(List<Long> earlierIncarnations, LogPosition minPosition) {
         recordPosition(minPosition);
         unreachedWatermark = WatermarkStore.Content.EMPTY;
+        witnesses = List.of();
         coveredIncarnations.clear();
         coveredIncarnations.addAll(earlierIncarnations);
         coveredIncarnations.add(incarnation);
@@ -142,8 +147,8 @@ public final class ReplicaWatermark implements AutoCloseable {
     }
 
     /**
-     * Gives up the proof in shared memory, which needs no particular witness, and returns it as a token. Returns null if this start has no
-     * proof. The replica must have sent its last message.
+     * Binds the proof in shared memory to {@code witnesses}, and returns it as a token. They confirm only the first start with either, so
+     * the proof can stay in case the token is never stored. Returns null if this start has no proof. The replica must have sent its last message.
      */
     synchronized @Nullable ShutdownToken issueToken(List<String> witnesses) {
         if (!coveredIncarnations.contains(incarnation)) {
@@ -151,8 +156,8 @@ public final class ReplicaWatermark implements AutoCloseable {
         }
         ShutdownToken token =
                 new ShutdownToken(term, position, new DiskProof(List.copyOf(coveredIncarnations), witnesses));
-        writeOrHalt(() -> file.writeContent(
-                new WatermarkStore.Content(term, position, List.of(), Incarnations.UNKNOWN, memberCount, clusterId)));
+        writeOrHalt(() -> file.writeContent(new WatermarkStore.Content(
+                term, position, coveredIncarnations, witnesses, Incarnations.UNKNOWN, memberCount, clusterId)));
         close();
         return token;
     }
@@ -199,6 +204,10 @@ public final class ReplicaWatermark implements AutoCloseable {
         }
     }
 
+    synchronized boolean knowsPeer(String nodeId) {
+        return peers.containsKey(nodeId);
+    }
+
     /** An operator's plan admits {@code peerIncarnation} without a report from this replica, which must then confirm no earlier one. */
     synchronized void recordPeerOverride(String nodeId, long peerIncarnation) {
         peers.computeIfPresent(
@@ -233,7 +242,13 @@ public final class ReplicaWatermark implements AutoCloseable {
 
     private void writeContent() {
         writeOrHalt(() -> file.writeContent(new WatermarkStore.Content(
-                getFileTerm(), getFilePosition(), coveredIncarnations, incarnation, memberCount, clusterId)));
+                getFileTerm(),
+                getFilePosition(),
+                coveredIncarnations,
+                witnesses,
+                incarnation,
+                memberCount,
+                clusterId)));
     }
 
     private void writeOrHalt(IoAction write) {

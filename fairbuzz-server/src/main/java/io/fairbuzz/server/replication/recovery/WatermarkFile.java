@@ -2,6 +2,7 @@ package io.fairbuzz.server.replication.recovery;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
+import io.fairbuzz.core.recovery.DiskProof;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.server.storage.Directories;
@@ -12,12 +13,15 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -31,40 +35,63 @@ import org.slf4j.LoggerFactory;
 public final class WatermarkFile implements WatermarkStore {
     private static final Logger LOG = LoggerFactory.getLogger(WatermarkFile.class);
     private static final Path SHARED_MEMORY = Path.of("/dev/shm");
+    private static final Path UPTIME_FILE = Path.of("/proc/uptime");
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
     private static final int HEADER_BYTES = 3 * Long.BYTES;
     private static final Duration MIN_ORPHAN_AGE = Duration.ofMinutes(2);
 
-    /** {@code renewed} is false from release 0.4.0, whose idle replicas never write, so that the age of their files means nothing. */
+    /**
+     * The JSON part of the file.
+     *
+     * @param renewed false from release 0.4.0, whose idle replicas never write, so that the age of their files means nothing
+     * @param uptimeMillis the time of the write since the boot; null from release 0.5.0
+     * @param witnessedProof replaces {@code incarnations} if the proof has witnesses, which release 0.5.0 would ignore
+     */
     private record Body(
             String replicaDirectory,
             List<Long> incarnations,
             long lastIncarnation,
             int memberCount,
             @Nullable String clusterId,
-            boolean renewed) {}
+            boolean renewed,
+            @Nullable Long uptimeMillis,
+            @Nullable DiskProof witnessedProof) {}
 
     private record OpenFile(Path path, RandomAccessFile output) {}
 
     private final Path replicaDirectory;
     private Content previousContent = Content.EMPTY;
     private long previousContentAgeMillis;
-    private @Nullable OpenFile openFile;
+    private long lastUptimeMillis;
+    private volatile @Nullable OpenFile openFile;
 
     public WatermarkFile(String nodeId, Path replicaDirectory) {
         this.replicaDirectory = replicaDirectory.toAbsolutePath();
         try {
             Path path = findPath(nodeId, this.replicaDirectory);
-            readPreviousContent(path);
-            // An earlier process that is still alive keeps writing to the unlinked file.
-            Files.deleteIfExists(path);
-            openFile = new OpenFile(path, new RandomAccessFile(path.toFile(), "rw"));
+            byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+            readPreviousContent(path, bytes);
+            try {
+                openFile = replaceFile(path, bytes);
+            } catch (IOException _) {
+                // This process must not run beside a proof that it cannot update. The deletion also frees a page.
+                Files.deleteIfExists(path);
+                openFile = replaceFile(path, bytes);
+            }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.warn(
                     "After a restart, the replica in {} will wait for its other members: {}",
                     replicaDirectory,
                     e.toString());
         }
+    }
+
+    /** An earlier process that is still alive keeps writing to the unlinked file. A start that fails leaves {@code bytes} and their age. */
+    private OpenFile replaceFile(Path path, byte[] bytes) throws IOException {
+        Path copy = Files.write(path.resolveSibling(path.getFileName() + ".new"), bytes);
+        Files.setLastModifiedTime(copy, FileTime.fromMillis(System.currentTimeMillis() - previousContentAgeMillis));
+        Files.move(copy, path, StandardCopyOption.ATOMIC_MOVE);
+        return new OpenFile(path, new RandomAccessFile(path.toFile(), "rw"));
     }
 
     public static Path findPath(String nodeId, Path replicaDirectory) throws IOException {
@@ -82,13 +109,27 @@ public final class WatermarkFile implements WatermarkStore {
             Instant maxModificationTime = Instant.now().minus(MIN_ORPHAN_AGE);
             for (Path path : Directories.listFiles(createPrivateDirectory(replicaDirectory))) {
                 if (Files.getLastModifiedTime(path).toInstant().isBefore(maxModificationTime)
-                        && isOrphan(path, nodeId)) {
+                        && isOrphan(path, nodeId)
+                        && !hasRecentUptime(decodeBody(Files.readAllBytes(path)))) {
                     Files.deleteIfExists(path);
                 }
             }
         } catch (IOException | UnsupportedOperationException e) {
             LOG.debug("Cannot delete the watermarks of deleted replicas", e);
         }
+    }
+
+    /** The wall clock may have stepped forward while another node's disk is being replaced. */
+    private static boolean hasRecentUptime(@Nullable Body body) throws IOException {
+        return body != null
+                && body.uptimeMillis() != null
+                && readUptimeMillis() - body.uptimeMillis() < MIN_ORPHAN_AGE.toMillis();
+    }
+
+    /** Returns {@code CLOCK_BOOTTIME}, which all processes share and nobody can set. Shared memory outlasts no boot. */
+    private static long readUptimeMillis() throws IOException {
+        return Math.round(
+                1000 * Double.parseDouble(Files.readString(UPTIME_FILE).split(" ", 2)[0]));
     }
 
     public static boolean isOrphan(Path path, String localNodeId) throws IOException {
@@ -98,6 +139,11 @@ public final class WatermarkFile implements WatermarkStore {
         }
         Path directory = Path.of(body.replicaDirectory());
         return Files.notExists(directory) && !path.endsWith(getFileName(localNodeId, directory));
+    }
+
+    /** For any thread. */
+    public boolean isOpen() {
+        return openFile != null;
     }
 
     @Override
@@ -115,19 +161,42 @@ public final class WatermarkFile implements WatermarkStore {
         writeBytes(encodeHeader(term, position, 0).array());
     }
 
-    /** A shorter body leaves bytes after its end, which the decoder ignores. */
+    /** A shorter body leaves bytes after its end, which the decoder ignores. Creates the file again if it has been deleted. */
     @Override
     public void writeContent(Content content) throws IOException {
+        if (openFile == null) {
+            return;
+        }
+        try {
+            if (Files.notExists(openFile.path)) {
+                openFile = recreateFile(openFile);
+            }
+            lastUptimeMillis = readUptimeMillis();
+        } catch (IOException e) {
+            LOG.debug("Cannot renew {}", openFile.path, e);
+        }
+        boolean witnessed = !content.witnesses().isEmpty();
         byte[] body = ClusterJson.encodeValue(new Body(
                 replicaDirectory.toString(),
-                content.incarnations(),
+                witnessed ? List.of() : content.incarnations(),
                 content.lastIncarnation(),
                 content.memberCount(),
                 content.clusterId(),
-                true));
+                true,
+                lastUptimeMillis,
+                witnessed ? new DiskProof(content.incarnations(), content.witnesses()) : null));
         writeBytes(encodeHeader(content.term(), content.position(), body.length)
                 .put(body)
                 .array());
+    }
+
+    private OpenFile recreateFile(OpenFile deleted) throws IOException {
+        createPrivateDirectory(replicaDirectory);
+        OpenFile created = new OpenFile(
+                deleted.path,
+                new RandomAccessFile(Files.createFile(deleted.path).toFile(), "rw"));
+        deleted.output.close();
+        return created;
     }
 
     @Override
@@ -160,24 +229,28 @@ public final class WatermarkFile implements WatermarkStore {
                 .putLong(position.index());
     }
 
-    private void readPreviousContent(Path path) throws IOException {
-        byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+    private void readPreviousContent(Path path, byte[] bytes) throws IOException {
         Body body = decodeBody(bytes);
         if (body == null) {
             return;
         }
         ByteBuffer header = ByteBuffer.wrap(bytes);
+        DiskProof proof =
+                Objects.requireNonNullElse(body.witnessedProof(), new DiskProof(body.incarnations(), List.of()));
+        if (body.renewed()) {
+            // Only the wall clock can show that a virtual machine was paused, and only the uptime that it was set back.
+            previousContentAgeMillis = Math.max(
+                    Math.abs(System.currentTimeMillis() - path.toFile().lastModified()),
+                    body.uptimeMillis() == null ? 0 : Math.abs(readUptimeMillis() - body.uptimeMillis()));
+        }
         previousContent = new Content(
                 header.getLong(),
                 new LogPosition(header.getLong(), header.getLong()),
-                body.incarnations(),
+                proof.incarnations(),
+                proof.witnesses(),
                 body.lastIncarnation(),
                 body.memberCount(),
                 body.clusterId());
-        if (body.renewed()) {
-            previousContentAgeMillis =
-                    System.currentTimeMillis() - path.toFile().lastModified();
-        }
     }
 
     /** Returns null if the process ended before it had written the body. */

@@ -9,11 +9,14 @@ import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskConfirmation {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration START_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     /** How release 0.4.0 rejects an operator's request of a type that it does not know. */
     private static final String UNKNOWN_COMMAND_MESSAGE = "the two nodes have not joined the same cluster yet";
@@ -64,16 +69,47 @@ public final class DiskConfirmation {
                 : String.valueOf(error.getMessage());
     }
 
-    /** Runs on the node. Evidence against one replica refuses all of them, because they share the disk. Blocks. */
-    static List<Outcome> confirmLocalDisk(String nodeId, Collection<ReplicaRecovery> replicas, Request request) {
+    /**
+     * Runs on the node. One with a new address starts its shards only once the control group has registered it, which can need the statement
+     * first. Blocks.
+     *
+     * @param unstartedGroups lists the groups whose replicas the map assigns to this node, and that do not run yet
+     */
+    static List<Outcome> confirmLocalDisk(
+            String nodeId,
+            Supplier<List<ReplicaRecovery>> replicas,
+            Supplier<List<String>> unstartedGroups,
+            Request request) {
+        boolean complete = unstartedGroups.get().isEmpty();
+        List<Outcome> outcomes = new ArrayList<>(confirmReplicas(nodeId, replicas.get(), request));
+        if (!complete && outcomes.stream().allMatch(Outcome::succeeded)) {
+            long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+            List<String> groupIds = unstartedGroups.get();
+            while (!groupIds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                LockSupport.parkNanos(START_POLL_INTERVAL.toNanos());
+                groupIds = unstartedGroups.get();
+            }
+            outcomes.addAll(
+                    groupIds.isEmpty()
+                            ? confirmReplicas(nodeId, replicas.get(), request)
+                            : List.of(
+                                    new Outcome(
+                                            false,
+                                            nodeId + ": has not started its replicas of " + groupIds
+                                                    + ". Repeat the command once the control group has registered its address")));
+        }
+        return outcomes.isEmpty()
+                ? List.of(new Outcome(true, nodeId + ": unchanged, because none of its replicas is waiting"))
+                : outcomes;
+    }
+
+    /** Evidence against one replica refuses all of them, because they share the disk. */
+    private static List<Outcome> confirmReplicas(String nodeId, Collection<ReplicaRecovery> replicas, Request request) {
         List<ReplicaRecovery> waitingReplicas = replicas.stream()
                 .filter(replica -> replica.getAdmission().getStage() != Stage.RECOVERED
                         && replica.getAdmission().isMember())
                 .sorted(Comparator.comparing(ReplicaRecovery::getGroupId))
                 .toList();
-        if (waitingReplicas.isEmpty()) {
-            return List.of(new Outcome(true, nodeId + ": unchanged, because none of its replicas is waiting"));
-        }
         String refusal = joinAll(waitingReplicas.stream()
                         .map(replica -> replica.collectAllReports(List.of())
                                 .thenApply(reports -> findRefusal(replica.getAdmission(), reports, request))))
@@ -96,7 +132,7 @@ public final class DiskConfirmation {
         String evidence = admission.getEvidence().findOldDiskEvidence(admission.createReport(), reports);
         if (evidence != null) {
             return "its disk is old: " + evidence
-                    + ". Start the missing nodes, or see `fairbuzz recover --help` if they are lost";
+                    + ". Start the missing nodes, or run `fairbuzz recover` with --disks-may-be-old if they are lost";
         }
         List<String> witnesses = admission.getEvidence().listAbsentWitnesses(reports, request.stoppedNodes());
         return witnesses.isEmpty()

@@ -45,6 +45,7 @@ final class RaftReplica implements ReplicatedLog {
     /** Runs everything that may wait for the node's lock. {@link RaftRequestHandler} bounds its queue. */
     private final ThreadPoolExecutor executor;
 
+    private final WatermarkFile watermarkFile;
     private final ReplicaWatermark watermark;
     private final SoleMemberCheck soleMemberCheck;
     private final CommitTracker commitTracker;
@@ -81,11 +82,9 @@ final class RaftReplica implements ReplicatedLog {
         readConfirmer =
                 new ReadConfirmer(node, Duration.ofMillis(context.options().getStepDownTimeoutMillis()));
         ReplicaDirectory.Owner owner = directory.findOwner();
+        watermarkFile = new WatermarkFile(context.transport().getLocalNodeId(), directory.path());
         watermark = new ReplicaWatermark(
-                new WatermarkFile(context.transport().getLocalNodeId(), directory.path()),
-                owner == null ? null : owner.clusterId(),
-                new SecureRandom(),
-                context.onFatalError());
+                watermarkFile, owner == null ? null : owner.clusterId(), new SecureRandom(), context.onFatalError());
         soleMemberCheck = new SoleMemberCheck(directory, watermark);
         commitTracker = new CommitTracker(
                 node,
@@ -232,7 +231,8 @@ final class RaftReplica implements ReplicatedLog {
                 state.members(),
                 isRecovering(),
                 admission.getMissingNodes(),
-                divergenceDetector.getDisagreeingNodes());
+                divergenceDetector.getDisagreeingNodes(),
+                !watermarkFile.isOpen());
     }
 
     @Override

@@ -193,7 +193,7 @@ public final class RaftReplicationService implements ReplicationService {
         RecoveryOverride.Request request = RecoveryMessages.decode(payload, RecoveryOverride.Request.class);
         RecoveryOverride override = request.override();
         if (override == null || request.version() < RecoveryOverride.VERSION) {
-            throw new ReplicationException("this node requires the recover command of release 0.5.0 or later");
+            throw new ReplicationException("this node requires the recover command of a release after 0.5.0");
         }
         if (override.lostNodes().contains(context.transport().getLocalNodeId())) {
             throw new ReplicationException("node " + context.transport().getLocalNodeId() + " is running");
@@ -219,8 +219,18 @@ public final class RaftReplicationService implements ReplicationService {
         requireStartedReplicas(inventorySource.get());
         return RecoveryMessages.encode(DiskConfirmation.confirmLocalDisk(
                 context.transport().getLocalNodeId(),
-                replicas.values().stream().map(RaftReplica::getRecovery).toList(),
+                () -> replicas.values().stream().map(RaftReplica::getRecovery).toList(),
+                this::listUnstartedGroups,
                 RecoveryMessages.decode(payload, DiskConfirmation.Request.class)));
+    }
+
+    private List<String> listUnstartedGroups() {
+        return inventorySource.get().replicasByGroup().entrySet().stream()
+                .filter(group -> group.getValue().contains(context.transport().getLocalNodeId())
+                        && !replicas.containsKey(group.getKey()))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 
     private void requireStartedReplicas(NodeInventory inventory) {

@@ -100,7 +100,7 @@ public record ReplicaDirectory(Path path) {
         verifyOwner(owner);
         for (Path directory : listOwnedDirectories()) {
             DurableFiles.deleteTemporaryFiles(DurableFiles.createDirectories(directory));
-            if (Directories.listFiles(directory).isEmpty()) {
+            if (Directories.listVisibleFiles(directory).isEmpty()) {
                 ChecksummedFile.writeJson(directory.resolve(OWNER_FILE_NAME), owner);
             } else if (findOwner(directory) == null) {
                 throw new IOException(directory.resolve(OWNER_FILE_NAME)

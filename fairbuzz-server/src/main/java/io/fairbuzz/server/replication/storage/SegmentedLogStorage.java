@@ -96,9 +96,8 @@ public final class SegmentedLogStorage implements LogStorage {
     public boolean init(LogStorageOptions options) {
         return runOrHalt("open", () -> {
             // Another thread replaces the owner file when the node learns its cluster ID.
-            List<Path> files = Directories.listFiles(Files.createDirectories(directory)).stream()
-                    .filter(file ->
-                            !file.endsWith(ReplicaDirectory.OWNER_FILE_NAME) && !DurableFiles.isTemporaryFile(file))
+            List<Path> files = Directories.listVisibleFiles(Files.createDirectories(directory)).stream()
+                    .filter(file -> !file.endsWith(ReplicaDirectory.OWNER_FILE_NAME))
                     .toList();
             Map<Path, int[]> untaggedChecksums = new HashMap<>();
             for (Path file : files) {

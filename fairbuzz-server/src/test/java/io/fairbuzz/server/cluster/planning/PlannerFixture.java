@@ -44,6 +44,7 @@ public final class PlannerFixture {
     final Map<String, Long> firstMapVersions = new HashMap<>();
     Set<String> busyNodeIds = Set.of();
     public Set<String> leaderlessNodeIds = Set.of();
+    public boolean lacksWatermarks;
     List<EndpointLease> endpointLeases = List.of();
     public final Map<String, List<String>> unreachableFollowerIds = new HashMap<>();
     Instant wallTime = Instant.now();
@@ -167,6 +168,12 @@ public final class PlannerFixture {
                     .filter(runningNodes::containsKey)
                     .toList();
             int memberCount = recovered ? running.size() : assignment.replicas().size();
+            int joinedCount = recovered
+                    ? (int) assignment.getHosts().stream()
+                                    .filter(runningNodes::containsKey)
+                                    .count()
+                            - running.size()
+                    : 0;
             int requiredCount = assignment.formed() ? memberCount / 2 + 1 : memberCount;
             String leader = running.size() >= requiredCount && !stoppedShardIds.contains(assignment.shard())
                     ? running.getFirst()
@@ -188,7 +195,8 @@ public final class PlannerFixture {
                                 moved ? assignment.move().version() : 0,
                                 List.of(),
                                 leaderlessNodeIds.contains(nodeId),
-                                memberCount));
+                                memberCount + joinedCount,
+                                lacksWatermarks));
             }
         }
         runningNodes.forEach((nodeId, member) -> planner.recordHeartbeat(

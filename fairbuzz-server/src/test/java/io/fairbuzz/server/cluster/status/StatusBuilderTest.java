@@ -102,6 +102,15 @@ class StatusBuilderTest {
     }
 
     @Test
+    void nodeWithoutWatermarksIsARisk() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        cluster.lacksWatermarks = true;
+        cluster.runSeconds(1);
+
+        assertThat(cluster.getStatus().risks()).hasSize(3).allMatch(risk -> risk.contains("/dev/shm"));
+    }
+
+    @Test
     void newShardThatCannotFormIsOnlyARisk() {
         PlannerFixture cluster = PlannerFixture.formCluster(3);
         cluster.addNodes(1, Integer.MAX_VALUE, 1);

@@ -31,7 +31,7 @@ final class GroupFaults {
         simulation.lossProbability = random.nextInt(3) * 0.05;
         addAction("start", 8, 16, simulation::startNode);
         addAction("heal", 1, 4, _ -> simulation.brokenLinks.clear());
-        addAction("isolate", 0, 3, this::isolateNode);
+        addAction("isolate", 0, 3, simulation::isolateNode);
         addAction("break a link", 0, 2, node -> simulation.brokenLinks.add(List.of(node.id, selectNode().id)));
         addAction("kill", 0, 3, node -> node.replica = null);
         addAction("stop", 0, 4, this::stopNode);
@@ -47,7 +47,7 @@ final class GroupFaults {
         addAction("lose", 0, 1, this::loseNode);
         addAction("replace a member", 0, 2, operator::replaceMember);
         addAction("delete a removed replica", 0, 2, _ -> operator.deleteRemovedReplicas());
-        addAction("run recover", 1, 4, _ -> operator.recoverGroup(random.nextInt(5) == 0));
+        addAction("run recover", 1, 4, _ -> operator.recoverGroup(random.nextInt(5) == 0, random.nextInt(4) != 0));
     }
 
     private void addAction(String name, int minWeight, int maxWeight, Consumer<SimulatedNode> effect) {
@@ -76,13 +76,6 @@ final class GroupFaults {
 
     private <T> T selectElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
-    }
-
-    private void isolateNode(SimulatedNode node) {
-        for (String peerId : simulation.nodes.keySet()) {
-            simulation.brokenLinks.add(List.of(node.id, peerId));
-            simulation.brokenLinks.add(List.of(peerId, node.id));
-        }
     }
 
     private void stopNode(SimulatedNode node) {
@@ -117,7 +110,7 @@ final class GroupFaults {
 
     private void isolateOnly(SimulatedNode node) {
         simulation.brokenLinks.clear();
-        isolateNode(node);
+        simulation.isolateNode(node);
     }
 
     private void rebootNode(SimulatedNode node) {

@@ -123,6 +123,13 @@ final class GroupSimulation {
         }
     }
 
+    void isolateNode(SimulatedNode node) {
+        for (String peerId : nodes.keySet()) {
+            brokenLinks.add(List.of(node.id, peerId));
+            brokenLinks.add(List.of(peerId, node.id));
+        }
+    }
+
     List<SimulatedReplica> listReplicas() {
         return nodes.values().stream()
                 .map(node -> node.replica)

@@ -3,13 +3,17 @@ package io.fairbuzz.server.replication.recovery;
 import io.fairbuzz.core.model.ResetEpochs;
 import io.fairbuzz.core.recovery.HistoryReset;
 import io.fairbuzz.core.recovery.LogPosition;
+import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.server.replication.recovery.SimulatedNode.Entry;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks a {@link GroupSimulation} against what has really been published, which no replica can know. */
 final class RecoveryInvariants {
@@ -24,6 +28,8 @@ final class RecoveryInvariants {
         OLD_DISK_NEVER_VOTES,
         /** No proof is confirmed for a disk that lacks a published entry which its node has acknowledged. */
         OLD_DISK_IS_NEVER_CONFIRMED,
+        /** Without {@code --disks-may-be-old}, a reset needs a majority of some membership to be lost or wiped. */
+        NO_AVOIDABLE_RESET,
         /** Once the faults end, the documented remedies restore the service. */
         GROUP_RESUMES
     }
@@ -49,6 +55,23 @@ final class RecoveryInvariants {
 
     void recordReset(HistoryReset reset) {
         publishedCountByReset.put(reset, publishedEntries.size());
+    }
+
+    void checkUnrequestedReset(List<ReplicaReport> reports, List<String> lostNodes) {
+        Set<String> lostDisks = new HashSet<>(lostNodes);
+        reports.stream()
+                .filter(report -> report.wiped() || report.lastLogPosition().index() == 0)
+                .forEach(report -> lostDisks.add(report.nodeId()));
+        ReplicaReport best = Collections.max(reports, Comparator.comparing(ReplicaReport::lastLogPosition));
+        if (reports.stream()
+                .filter(report -> report.lastLogPosition().equals(best.lastLogPosition()))
+                .flatMap(report -> Stream.of(
+                        report.members().isEmpty() ? report.initialMembers() : report.members(), report.oldMembers()))
+                .noneMatch(members ->
+                        2 * members.stream().filter(lostDisks::contains).count() > members.size())) {
+            throw new Violation(
+                    Invariant.NO_AVOIDABLE_RESET, "lostDisks=" + lostDisks + " are no majority for " + best);
+        }
     }
 
     /** A quorum has stored {@code entries} from one leader. That commits them, even if the leader never learns of it. */

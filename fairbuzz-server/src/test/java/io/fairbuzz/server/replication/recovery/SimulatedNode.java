@@ -82,6 +82,7 @@ final class SimulatedNode {
                             term,
                             position,
                             content.incarnations(),
+                            content.witnesses(),
                             content.lastIncarnation(),
                             content.memberCount(),
                             content.clusterId()));
@@ -94,6 +95,7 @@ final class SimulatedNode {
                             next.term(),
                             next.position(),
                             List.copyOf(next.incarnations()),
+                            next.witnesses(),
                             next.lastIncarnation(),
                             next.memberCount(),
                             next.clusterId());

@@ -54,7 +54,7 @@ final class SimulatedOperator {
     }
 
     /** Runs {@code recover} after starting every survivor. If {@code interrupted}, some of them miss the plan. */
-    void recoverGroup(boolean interrupted) {
+    void recoverGroup(boolean interrupted, boolean disksMayBeOld) {
         List<SimulatedReplica> replicas = simulation.listReplicas();
         if (replicas.isEmpty()
                 || simulation.nodes.values().stream().anyMatch(node -> !node.lost && node.replica == null)) {
@@ -73,7 +73,11 @@ final class SimulatedOperator {
                 lostNodes,
                 reports.stream().map(ReplicaReport::nodeId).collect(Collectors.toSet()),
                 simulation.mappedReplicas,
+                disksMayBeOld,
                 simulation.random);
+        if (!disksMayBeOld && plan.reset() != null) {
+            simulation.invariants.checkUnrequestedReset(reports, lostNodes);
+        }
         simulation.countEvent(
                 !plan.feasible()
                         ? "recover refuses"
@@ -107,7 +111,7 @@ final class SimulatedOperator {
         if (replica == null
                 || node.diskOld
                 || replica.admission.getExclusionReason() != null
-                || replica.admission.getStage() != Stage.COLLECTING) {
+                || replica.admission.getStage() == Stage.RECOVERED) {
             return;
         }
         waitForLease(replica, List.of());
@@ -122,8 +126,9 @@ final class SimulatedOperator {
                         .getEvidence()
                         .listAbsentWitnesses(reports, stoppedNodes)
                         .isEmpty()) {
-            String evidence =
-                    replica.admission.getEvidence().findOldDiskEvidence(replica.admission.createReport(), reports);
+            String evidence = replica.admission.getStage() != Stage.COLLECTING
+                    ? null
+                    : replica.admission.getEvidence().findOldDiskEvidence(replica.admission.createReport(), reports);
             boolean confirmed = evidence == null && replica.admission.declareDiskCurrent();
             simulation.countEvent(
                     confirmed ? "confirm-disk succeeds" : "confirm-disk refuses", () -> node.id + " " + evidence);
@@ -169,7 +174,7 @@ final class SimulatedOperator {
         }
         simulation.runSteps(100);
         if (!simulation.isServing()) {
-            recoverGroup(false);
+            recoverGroup(false, true);
             simulation.runSteps(50);
         }
     }

@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication.recovery;
 import io.fairbuzz.core.recovery.LogPosition;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
+import io.fairbuzz.server.replication.ReplicationException;
 import io.fairbuzz.server.replication.recovery.SimulatedNode.Disk;
 import io.fairbuzz.server.replication.recovery.SimulatedNode.Entry;
 import io.fairbuzz.server.replication.storage.MemberHistory;
@@ -171,8 +172,11 @@ final class SimulatedReplica implements RaftControl {
 
     /** The first steps of a planned stop. */
     void storeShutdownToken() {
-        List<String> witnesses = admission.getEvidence().selectWitnesses(requestReports(listPeers(), null));
-        admission.getEvidence().storeShutdownToken(witnesses);
+        List<ReplicaReport> reports = requestReports(listPeers(), watermark.getIncarnation());
+        if (admission.getStage() == Stage.COLLECTING) {
+            admission.evaluateRound(reports, false);
+        }
+        admission.getEvidence().storeShutdownToken(admission.getEvidence().selectWitnesses(reports));
     }
 
     /** Starts a joint configuration if the new members are ready, as {@code GroupAdministrator} does. */
@@ -504,9 +508,13 @@ final class SimulatedReplica implements RaftControl {
         return action.getAsBoolean();
     }
 
+    /** {@code NodeImpl.resetPeers} refuses during a leader's change, and compares in order. {@code RaftNode} adds the check of the old members. */
     @Override
     public void resetMembers(List<String> members) {
-        if (!configuration.oldMembers().isEmpty() || !Set.copyOf(members).equals(Set.copyOf(configuration.members()))) {
+        if (isLeader() && !isEstablishedLeader()) {
+            throw new ReplicationException("Changing to another configuration");
+        }
+        if (!configuration.oldMembers().isEmpty() || !members.equals(configuration.members())) {
             configuration = new Entry(0, configuration.position(), members, List.of());
             advanceTerm(disk.term + 1);
         }

@@ -3,12 +3,18 @@ package io.fairbuzz.server.replication.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.model.ResetEpochs;
+import io.fairbuzz.server.replication.NodeInventory;
+import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationOptions;
+import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.replication.storage.ReplicaDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +62,27 @@ class CurrentDiskTest {
         group.commitEntry("ruling");
 
         assertThat(group.readEntries("b")).containsExactly("question", "ruling");
+    }
+
+    @Test
+    void processRestartNeedsNoTokenAfterAPlannedStop() throws IOException {
+        group.stopNode("b");
+        Files.delete(new ReplicaDirectory(group.getDirectory("b")).getShutdownTokenFile());
+
+        group.startNode("b", MEMBERS);
+
+        assertThat(group.readEntries("b")).containsExactly("question");
+    }
+
+    @Test
+    void plannedStopDuringAStartLeavesAnotherToken() throws IOException {
+        group.stopNode("b");
+        startAfterReboot("b");
+        group.stopNode("b");
+
+        startAfterReboot("b");
+
+        assertThat(group.readEntries("b")).containsExactly("question");
     }
 
     /** Leaves "b" stopped, with the copy of its disk from a planned stop before the ruling. */
@@ -150,6 +177,25 @@ class CurrentDiskTest {
         });
         assertThat(group.confirmDisks(List.of("c"), "a", "b")).hasSize(2).allMatch(DiskConfirmation.Outcome::succeeded);
         assertThat(group.readEntries("b")).containsExactly("question");
+    }
+
+    @Test
+    void confirmationCoversAReplicaThatStartsAfterIt() {
+        ReplicationService service = group.getReplica("b").service();
+        CompletableFuture<Void> polled = new CompletableFuture<>();
+        AtomicInteger pollCount = new AtomicInteger();
+        service.setInventorySource(() -> {
+            if (pollCount.incrementAndGet() > 2) {
+                polled.complete(null);
+            }
+            return new NodeInventory(true, 1, Map.of("test", MEMBERS, "late", MEMBERS));
+        });
+        CompletableFuture<ReplicatedLog> lateLog = polled.thenApplyAsync(
+                _ -> service.startGroup("late", directory.resolve("late"), MEMBERS, new RecordingStateMachine()));
+
+        assertThat(group.confirmDisks("b"))
+                .contains(new DiskConfirmation.Outcome(false, "late on b: unchanged, because its log is empty"));
+        lateLog.join().close();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.fairbuzz.server.replication.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import io.fairbuzz.core.model.ResetEpochs;
@@ -14,6 +15,7 @@ import io.fairbuzz.server.replication.ReplicationOptions;
 import io.fairbuzz.server.replication.raft.CommitFile;
 import io.fairbuzz.server.replication.raft.RaftNode;
 import io.fairbuzz.server.replication.recovery.RecoveryMessages;
+import io.fairbuzz.server.replication.recovery.RecoveryOverride;
 import io.fairbuzz.server.replication.recovery.ReplicaAdmission;
 import io.fairbuzz.server.replication.recovery.WatermarkFile;
 import io.fairbuzz.server.replication.recovery.WatermarkStore;
@@ -218,7 +220,7 @@ class ReplicaRecoveryTest {
         group.assertUnavailable("b");
 
         assertThat(group.declareLost("b", "c")).containsExactly("test: unchanged, because node c is running");
-        assertThat(group.recoverGroup(List.of("b", "c"), "a"))
+        assertThat(group.recoverWithOldDisks(List.of("b", "c"), "a"))
                 .singleElement()
                 .asString()
                 .contains("cannot prove them current");
@@ -236,7 +238,7 @@ class ReplicaRecoveryTest {
         group.startNode("b", MEMBERS);
         group.startNode("c", MEMBERS);
 
-        group.recoverGroup(List.of("b", "c"), "a");
+        group.recoverWithOldDisks(List.of("b", "c"), "a");
 
         assertThat(group.readEntries("b")).containsExactly("question");
         assertThat(group.waitForLeader().log().getLeaderTerm()).isGreaterThanOrEqualTo(ResetEpochs.LENGTH);
@@ -282,7 +284,7 @@ class ReplicaRecoveryTest {
             group.startNode(nodeId, MEMBERS);
         }
 
-        group.recoverGroup(List.of("b", "c"), "a");
+        group.recoverWithOldDisks(List.of("b", "c"), "a");
 
         assertThat(group.readEntries("c")).containsExactly("question", "ruling");
     }
@@ -297,6 +299,10 @@ class ReplicaRecoveryTest {
             group.startNode(nodeId, MEMBERS);
         }
 
+        assertThat(group.recoverGroup(List.of("b", "c"), "a"))
+                .singleElement()
+                .asString()
+                .contains("unchanged", "confirm-disk", "--disks-may-be-old");
         group.confirmDisks("b", "c");
         group.recoverGroup(List.of("b", "c"), "a");
 
@@ -333,7 +339,7 @@ class ReplicaRecoveryTest {
         }
         group.interceptor = null;
         group.startNode(otherNodes[1], MEMBERS);
-        group.recoverGroup(List.of(survivor, otherNodes[1]), otherNodes[0]);
+        group.recoverWithOldDisks(List.of(survivor, otherNodes[1]), otherNodes[0]);
         return group.readEntries(survivor);
     }
 
@@ -576,6 +582,41 @@ class ReplicaRecoveryTest {
         assertThat(group.readEntries("e")).containsExactly("question");
     }
 
+    /** The library's {@code resetPeers} keeps the old members if the new ones equal its argument. */
+    @Test
+    void overrideEndsAJointConfigurationWhoseNewMembersAllSurvive() {
+        String leader = group.waitForLeader().getNodeId();
+        String[] lostNodes = listOtherMembers(leader);
+        List<String> newMembers = List.of(leader, "d", "e");
+        group.startNode("d", MEMBERS);
+        group.startNode("e", MEMBERS);
+        CompletableFuture<Void> jointEntrySent = new CompletableFuture<>();
+        group.interceptor = (receiver, message) -> {
+            if (message instanceof AppendEntriesRequest request
+                    && request.getEntriesList().stream()
+                            .map(EntryMeta::getOldPeersCount)
+                            .anyMatch(count -> count > 0)) {
+                jointEntrySent.complete(null);
+            }
+            return jointEntrySent.isDone() && MEMBERS.contains(receiver) ? new CompletableFuture<>() : null;
+        };
+        TestGroup.waitUntil("the joint configuration is sent", () -> {
+            group.waitForLeader().log().changeMembers(newMembers);
+            return jointEntrySent.isDone();
+        });
+        group.killNodes(lostNodes);
+        group.interceptor = null;
+        TestGroup.waitUntil(
+                "the leader is forgotten",
+                () -> newMembers.stream()
+                        .allMatch(nodeId ->
+                                group.getReplica(nodeId).log().getStatus().leader() == null));
+
+        assertThat(group.applyOverride(newMembers, lostNodes)).allMatch(RecoveryOverride.Outcome::succeeded);
+
+        assertThat(group.readEntries(leader)).containsExactly("question");
+    }
+
     @Test
     void overrideReturnsOnlyAfterTheNewMembersAreDurable() {
         group.killNodes("a", "b");
@@ -645,7 +686,8 @@ class ReplicaRecoveryTest {
         }
         if (watermark.equals("foreign")) {
             WatermarkFile file = new WatermarkFile("a", group.getDirectory("a"));
-            file.writeContent(new WatermarkStore.Content(1, new LogPosition(1, 1), List.of(1L), 1, 1, "other"));
+            file.writeContent(
+                    new WatermarkStore.Content(1, new LogPosition(1, 1), List.of(1L), List.of(), 1, 1, "other"));
             file.close();
         }
 
@@ -677,7 +719,8 @@ class ReplicaRecoveryTest {
         group.startNode("c", MEMBERS);
         group.assertUnavailable("c");
 
-        group.declareLost("c", "a", "b");
+        assertThat(group.declareLost("c", "a", "b")).singleElement().asString().contains("unchanged", "confirm-disk");
+        group.recoverWithOldDisks(List.of("c"), "a", "b");
 
         assertThat(group.readEntries("c")).containsExactly("question", "ruling");
         assertThat(ResetEpochs.getEpoch(group.waitForLeader().log().getLeaderTerm()))
@@ -692,7 +735,7 @@ class ReplicaRecoveryTest {
         group.replaceDirectory("old", "c");
         Path savedWatermarkPath = Files.move(watermarkPath, directory.resolve("watermark"));
         group.startNode("c", MEMBERS);
-        group.declareLost("c", "a", "b");
+        group.recoverWithOldDisks(List.of("c"), "a", "b");
         group.commitEntry("next ruling");
         group.killNodes("c");
         group.replaceDirectory("c", "old");
@@ -734,7 +777,7 @@ class ReplicaRecoveryTest {
 
         group.assertUnavailable("a", "b");
 
-        group.recoverGroup(formerMembers, "d", "e", "f");
+        group.recoverWithOldDisks(formerMembers, "d", "e", "f");
         assertThat(group.readEntries("a")).as("after another override").containsExactly("question");
     }
 
@@ -743,7 +786,8 @@ class ReplicaRecoveryTest {
         group.killNodes("a", "b", "c");
         for (String nodeId : MEMBERS) {
             WatermarkFile file = new WatermarkFile(nodeId, group.getDirectory(nodeId));
-            file.writeContent(new WatermarkStore.Content(99, new LogPosition(99, 99), List.of(1L), 1, 3, "other"));
+            file.writeContent(
+                    new WatermarkStore.Content(99, new LogPosition(99, 99), List.of(1L), List.of(), 1, 3, "other"));
             file.close();
         }
 

@@ -232,17 +232,29 @@ public final class TestGroup implements AutoCloseable {
     }
 
     List<String> recoverGroup(List<String> peers, String... lostNodes) {
-        return applyOverride(peers, lostNodes).stream()
+        return describeOutcomes(applyOverride(peers, lostNodes));
+    }
+
+    /** Like {@link #recoverGroup}, with {@code --disks-may-be-old}. */
+    List<String> recoverWithOldDisks(List<String> peers, String... lostNodes) {
+        return describeOutcomes(sendOverride(peers, new RecoveryOverride(List.of(lostNodes), null, true)));
+    }
+
+    private static List<String> describeOutcomes(List<RecoveryOverride.Outcome> outcomes) {
+        return outcomes.stream()
                 .map(outcome -> outcome.groupId() + ": " + outcome.description())
                 .toList();
     }
 
     List<RecoveryOverride.Outcome> applyOverride(List<String> peers, String... lostNodes) {
+        return sendOverride(peers, new RecoveryOverride(List.of(lostNodes), null, false));
+    }
+
+    private List<RecoveryOverride.Outcome> sendOverride(List<String> peers, RecoveryOverride override) {
         try {
-            return new RecoveryOverride(List.of(lostNodes), null)
-                    .recoverGroups(
-                            getReplica(peers.getFirst()).transport,
-                            peers.stream().map(addresses::get).toList());
+            return override.recoverGroups(
+                    getReplica(peers.getFirst()).transport,
+                    peers.stream().map(addresses::get).toList());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -89,6 +89,17 @@ class SegmentedLogStorageTest {
     }
 
     @Test
+    void opensBesideAHiddenFile() throws IOException {
+        appendBatch(1, 3);
+        Files.createFile(directory.resolve(".DS_Store"));
+
+        reopenStorage();
+
+        assertThat(fatalErrors).isEmpty();
+        assertThat(storage.getLastLogIndex()).isEqualTo(3);
+    }
+
+    @Test
     void untaggedSegmentOfAnotherClusterIsFatal() throws IOException {
         appendBatch(1, 3);
         Path logDirectory = claimLogDirectory();
