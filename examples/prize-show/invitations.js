@@ -1,4 +1,5 @@
 /** @import { HostClient } from '@fairbuzz/host-client' */
+/** @import { Ledger } from './ledger.js' */
 
 /**
  * Returns whether one of `playerIds` has no seat, unless a moderator has banned or removed that player.
@@ -14,14 +15,20 @@ export async function isAwaitingJoin(host, roomId, playerIds) {
 }
 
 /**
- * Returns `playerIds`, or after a restart those of them whom no moderator has removed since their invitation.
+ * Issues a token for each of `playerIds`. After a restart, it omits those whom a moderator has removed.
  * @param {HostClient} host
  * @param {string} roomId
- * @param {string[]} playerIds At most 1,000, so that one request invites them all.
+ * @param {string[]} playerIds
+ * @param {Ledger} ledger
  */
-export async function selectInvitees(host, roomId, playerIds) {
+export async function issueInvitations(host, roomId, playerIds, ledger) {
+  if (!ledger.invitedRoomIds.has(roomId)) {
+    const grants = await host.createTokens(roomId, playerIds);
+    ledger.commitTransaction({ invitedRoomId: roomId, paidRoomIds: [], payouts: [] });
+    return grants;
+  }
   const listedIds = new Set();
   for await (const { player_id } of host.listPlayers(roomId)) listedIds.add(player_id);
   const remainingIds = playerIds.filter((playerId) => listedIds.has(playerId));
-  return remainingIds.length > 0 ? remainingIds : playerIds;
+  return host.createTokens(roomId, remainingIds);
 }

@@ -25,6 +25,7 @@ import { appendFileSync, readFileSync, truncateSync } from 'node:fs';
  * @property {Payout[]} payouts
  * @property {HeldPayout[]} [heldPayouts] Not paid unless a later transaction has them in `payouts`.
  * @property {string} [decidedReviewId] Ends a hold.
+ * @property {string} [invitedRoomId] A room whose players have been invited.
  * @property {string} [banId] A planned ban that has taken effect.
  */
 
@@ -36,6 +37,8 @@ export class Ledger {
   paidRoomIds = new Set();
   /** @type {Set<string>} */
   banIds = new Set();
+  /** @type {Set<string>} */
+  invitedRoomIds = new Set();
   /** @type {Map<string, HeldPayout>} By `review_id`. */
   heldPayouts = new Map();
   /** @type {Map<string, string>} Each show has its own, because it skips the events of other shows. */
@@ -77,7 +80,10 @@ export class Ledger {
   }
 
   /** @param {Transaction} transaction */
-  #applyTransaction({ showId, roomIds, partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId, banId }) {
+  #applyTransaction(transaction) {
+    const { showId, roomIds, partition, cursor, paidRoomIds, heldPayouts = [], decidedReviewId } = transaction;
+    const { banId, invitedRoomId } = transaction;
+    if (invitedRoomId) this.invitedRoomIds.add(invitedRoomId);
     if (banId) this.banIds.add(banId);
     if (showId && roomIds) this.roomIds.set(showId, roomIds);
     if (cursor) this.#cursors.set(JSON.stringify([showId, partition]), cursor);

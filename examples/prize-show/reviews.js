@@ -59,6 +59,7 @@ export async function listBannedIds(host, roomId) {
 export function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds) {
   return earlierOutcomes.flatMap(({ question, judgements, late_winners = [] }) => [
     ...(judgements.some(({ player_id }) => player_id === winnerId) ? [`disqualified_from:${question}`] : []),
+    ...judgements.filter(({ kind }) => kind === 'regrade').map(({ sequence }) => `regraded:${question}:${sequence}`),
     ...late_winners
       .filter(({ player_id }) => !allowedIds.includes(player_id))
       .map(({ player_id }) => `eliminated_late_winner:${player_id}`),

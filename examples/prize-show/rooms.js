@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
-import { isAwaitingJoin, selectInvitees } from './invitations.js';
+import { isAwaitingJoin, issueInvitations } from './invitations.js';
 import { listRunnerUpReviews, selectQualifiers } from './knock-out.js';
 import { ignoreErrorCode, settleHeldPayouts } from './payouts.js';
 import { applyRejection, listReviews } from './reviews.js';
@@ -66,7 +66,7 @@ export async function runShow(host, show, ledger, reviewQueue) {
       try {
         const room = ledger.paidRoomIds.has(roomId) ? undefined : await host.getRoom(roomId);
         if (room && !room.closed) {
-          if (room.last_question === 0) await invitePlayers(host, roomId, roomIndex, players);
+          if (room.last_question === 0) await invitePlayers(host, roomId, roomIndex, players, ledger);
           if (room.last_question === 0) await announcePictures(host, roomId, questions);
           await playQuestions(host, roomId, questions, ledger, reviewQueue);
           await closeAfterReview(host, roomId, room.max_link_delay_ms + RECONNECT_ALLOWANCE_MS, reviewQueue);
@@ -124,10 +124,10 @@ const ignoreRestoredRoom = ignoreErrorCode('room_read_only');
  * @param {string} roomId
  * @param {number} roomIndex
  * @param {string[]} playerIds
+ * @param {Ledger} ledger
  */
-async function invitePlayers(host, roomId, roomIndex, playerIds) {
-  const inviteeIds = await selectInvitees(host, roomId, playerIds);
-  const grants = (await host.createTokens(roomId, inviteeIds).catch(ignoreRestoredRoom)) ?? [];
+async function invitePlayers(host, roomId, roomIndex, playerIds, ledger) {
+  const grants = (await issueInvitations(host, roomId, playerIds, ledger).catch(ignoreRestoredRoom)) ?? [];
   for (const grant of grants) {
     const joinUrl = `${host.url}/play#token=${grant.token}`;
     console.log(JSON.stringify({ room_index: roomIndex, player_id: grant.player_id, join_url: joinUrl }));

@@ -1,6 +1,10 @@
 import assert from 'node:assert/strict';
+import { mkdtempSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { join } from 'node:path';
 import { test } from 'node:test';
-import { isAwaitingJoin, selectInvitees } from '../../../examples/prize-show/invitations.js';
+import { isAwaitingJoin, issueInvitations } from '../../../examples/prize-show/invitations.js';
+import { Ledger } from '../../../examples/prize-show/ledger.js';
 
 /** @type {[presence: string | undefined, expected: boolean][]} */
 const cases = [
@@ -21,9 +25,15 @@ for (const [presence, expected] of cases) {
   });
 }
 
-test('a restart does not invite a removed player again', async () => {
-  /** @type {(playerIds: string[]) => any} */
-  const createHost = (playerIds) => ({ listPlayers: () => playerIds.map((player_id) => ({ player_id })) });
-  assert.deepEqual(await selectInvitees(createHost(['stranger']), 'room', ['ana', 'bo']), ['ana', 'bo']);
-  assert.deepEqual(await selectInvitees(createHost(['bo']), 'room', ['ana', 'bo']), ['bo']);
+test('a restart does not invite a removed player again', async (context) => {
+  const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-invitations-'));
+  context.after(() => rmSync(directory, { recursive: true }));
+  /** @type {any} */
+  const host = {
+    listPlayers: () => [{ player_id: 'bo' }],
+    createTokens: (/** @type {string} */ _, /** @type {string[]} */ playerIds) => playerIds,
+  };
+  const startBackend = () => issueInvitations(host, 'room', ['ana', 'bo'], new Ledger(join(directory, 'ledger.jsonl')));
+
+  assert.deepEqual([await startBackend(), await startBackend()], [['ana', 'bo'], ['bo']]);
 });

@@ -133,7 +133,7 @@ test("a qualifier's later judgement or late winner makes the final's winner doub
   const qualifier = {
     question: 1,
     winner: null,
-    judgements: [{ player_id: 'ana' }],
+    judgements: [{ player_id: 'ana' }, { kind: 'regrade', player_id: null, sequence: 2 }],
     late_winners: [{ player_id: 'bo' }, { player_id: 'cy' }],
   };
   const outcome = { winner: 'ana', winner_flags: [], winner_verified: true, judgements: [] };
@@ -148,7 +148,7 @@ test("a qualifier's later judgement or late winner makes the final's winner doub
 
   assert.deepEqual(
     reviews.map(({ question, concerns }) => `${question} ${concerns}`),
-    ['1 late_winner:bo,late_winner:cy', '2 disqualified_from:1,eliminated_late_winner:bo'],
+    ['1 late_winner:bo,late_winner:cy', '2 disqualified_from:1,regraded:1:2,eliminated_late_winner:bo'],
   );
 });
 
