@@ -12,6 +12,7 @@ Found by a model tester who played as a host and as players.
 | Two identical choices were both marked | They are one answer | They get one button | `host-closing.spec.js` |
 | A read-only key saw write controls | The page did not know the key's scope | A room hides them once a read is refused as `read_only_key` | `scoped-keys.spec.js` |
 | After a node's crash, the projector kept its QR code | Only the code was compared | The host page projects its new address | `outages.spec.js` |
+| At a room's close, its screens named a show's leader as the winner | They showed the last standings of any kind | They use the room's own, and label a show's | `shows.spec.js` |
 | A ranking showed 10 of 12 without saying so | | Its heading counts both | `player-layout.spec.js` |
 | A win that was incomplete and contested was listed only as incomplete | The label was the first warning's | It lists all | `host-results.test.js` |
 | During a withheld ruling, a player read "Waiting for the other players", and a late tap was blamed on the connection | The page knows neither | The texts claim neither | `waiting.spec.js` |

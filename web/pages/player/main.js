@@ -17,7 +17,7 @@ import { hideRanking, showRanking } from './ranking-view.js';
 import { applyJudgement } from './result.js';
 import { showStandings } from './standings-view.js';
 import { fitToViewport, watchViewport } from './viewport.js';
-/** @import { ConnectionState, JudgedOutcome, Player, Progress, RefusalReason, Ruling } from '../../sdk/index.js' */
+/** @import { ConnectionState, JudgedOutcome, Player, Progress, RefusalReason, Ruling, Standings } from '../../sdk/index.js' */
 /** @import { Notice } from './notices.js' */
 
 /** A result that is replaced sooner than this counts as unread. */
@@ -91,6 +91,9 @@ function addListeners(player) {
 
   let joinNoticeTimer = setTimeout(showUnreachable, JOIN_NOTICE_DELAY_MS);
   let wasConnected = false;
+  /** @type {Standings | undefined} Those of the room's own questions. */
+  let roomStandings;
+  let isHugeGame = false;
   player.on('state', (state) => {
     clearTimeout(joinNoticeTimer);
     if (state === 'connecting') joinNoticeTimer = setTimeout(showUnreachable, JOIN_NOTICE_DELAY_MS);
@@ -99,8 +102,11 @@ function addListeners(player) {
     wasConnected = state === 'connected';
     if (hasFinalOutcomes) replaceQuestion(0);
     else if (describeConnection(state).detail) corrections.clearRows();
-    if (describeConnection(state).detail)
-      showStandings(hasFinalOutcomes ? player.standings : undefined, playerId, true);
+    if (describeConnection(state).detail) {
+      // A show of rooms can continue after the close of one of them.
+      const isFinal = roomStandings !== undefined || isHugeGame;
+      showStandings(hasFinalOutcomes ? (roomStandings ?? player.standings) : undefined, playerId, isFinal);
+    }
     if (state === 'unauthorized') discardToken();
     showConnectionState(state, player.closeReason);
   });
@@ -121,7 +127,8 @@ function addListeners(player) {
     fitToViewport();
   });
   player.on('ruling', (ruling) => {
-    const { question } = ruling;
+    const { question, show } = ruling;
+    isHugeGame = show !== undefined && show.room_ranked_count === undefined;
     corrections.recordRuling(ruling);
     if (question < displayed.question) return listOwnResult(ruling);
     if (question > displayed.question) replaceQuestion(question);
@@ -154,7 +161,10 @@ function addListeners(player) {
     else corrections.recordJudgement(judgement, playerId);
     updateRound(judgement.question, { judgement });
   });
-  player.on('standings', (standings) => showStandings(standings, playerId, false));
+  player.on('standings', (standings) => {
+    if (!standings.show_id) roomStandings = standings;
+    showStandings(standings, playerId, false);
+  });
   player.on('message', ({ message }) => showMessage(message));
   player.on('error', () =>
     showNotice({ title: 'Something went wrong', detail: 'Reload this page to continue.', severity: 'failure' }),

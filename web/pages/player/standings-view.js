@@ -26,6 +26,10 @@ export function showStandings(standings, playerId, isFinal) {
   const { leaderId, text } = describeLead(top, isFinal);
   const heading = isFinal
     ? createElement('h2', {}, createUserText(leaderId), text)
-    : createElement('p', { class: 'overline' }, `Standings after question ${formatNumber(question)}`);
+    : createElement(
+        'p',
+        { class: 'overline' },
+        `${standings.show_id ? 'Show standings' : 'Standings'} after question ${formatNumber(question)}`,
+      );
   card.replaceChildren(heading, createElement('ol', { class: 'entries' }, ...rows));
 }

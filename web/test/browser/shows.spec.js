@@ -58,3 +58,35 @@ test("a phone and a projector get the show's result at its release", async ({
   await checkLayout(ada.page, 'show-result');
   await checkLayout(projector.page, 'show-projector');
 });
+
+for (const hasOwnPoints of [true, false]) {
+  test(`the close of a room does not name a show's leader as the winner, hasOwnPoints=${hasOwnPoints}`, async ({
+    cluster,
+    room,
+    context,
+    openPhone,
+  }) => {
+    const otherRoom = new Room(cluster, (await cluster.callApi('POST', 'rooms', {})).room_id);
+    await joinScriptedPlayers(context, room, [{ playerId: 'local', reactionMs: 0, choice: 'a' }]);
+    await joinScriptedPlayers(context, otherRoom, [{ playerId: 'stranger', reactionMs: 0, choice: 'b' }]);
+    const projector = await openPhone(await room.createSpectatorUrl());
+    await room.openQuestion(hasOwnPoints ? { points: { win: 50 } } : {});
+    await room.waitForRuling();
+    await expect(hasOwnPoints ? projector.standings : projector.winner).toContainText('local');
+    const { show_id } = await cluster.callApi('POST', 'shows', { room_ids: [room.roomId, otherRoom.roomId] });
+    const body = {
+      prompt: 'Pick b',
+      correct_choices: ['b'],
+      answer_window_ms: 60_000,
+      min_reaction_ms: 0,
+      points: { win: 1 },
+    };
+    await cluster.callApi('PUT', `shows/${show_id}/questions/1`, body);
+    await expect(projector.standings).toContainText(/Show standings after question 1.*stranger/s);
+
+    await room.callApi('POST', 'close');
+
+    await expect(projector.outcome).toContainText('Quiz over');
+    await expect(projector.standings).toContainText(hasOwnPoints ? 'local won the quiz' : 'Show standings');
+  });
+}
