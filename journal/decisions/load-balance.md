@@ -82,7 +82,7 @@ after 22 s, and 3% after 33 s. Neither run lost an answer.
 - **A move cannot always avoid a question.** The server only predicts a room's next opening, from its last interval. A join
   that overlaps a question keeps the old connection, and so its answer, but the round trip then counts from the opening.
 
-## The thresholds of release 0.5.0
+## The thresholds of release 0.6.0
 
 `REMOTE`, `LAG` and `SHARE` are columns of `fairbuzz status`. [Rebalancing under overload](rebalancing-under-overload.md) has the reasons for the slower paces.
 

@@ -141,7 +141,7 @@ public record CloseEvidence(
 
     /** Returns the protocol version that a reader of this evidence needs. */
     public int getProtocolVersion() {
-        if (sinceVersion6) {
+        if (sinceVersion6 || disturbanceMask > Disturbance.UNKNOWN.toMask(true)) {
             return NodeProtocol.VERSION_6;
         }
         return hasMissingCount() || reason.compareTo(Reason.CLOSED_BY_HOST) >= 0
