@@ -8,7 +8,7 @@ const REACTION_MS = 250;
 const [webDirectory, apiKey, ...urls] = process.argv.slice(2);
 
 Object.assign(globalThis, {
-  document: { hidden: false },
+  document: Object.assign(new EventTarget(), { hidden: false }),
   requestAnimationFrame: (/** @type {FrameRequestCallback} */ callback) =>
     queueMicrotask(() => callback(performance.now())),
 });
