@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.RankingBuilder;
 import io.fairbuzz.core.log.ShardState;
@@ -60,6 +61,13 @@ class StoreDigestTest {
             assertThat(listChecksums(0)).isNotEqualTo(listChecksums(1));
             stores.getLast().put(key, new byte[] {1});
         }
+    }
+
+    @Test
+    void runsOfProtocolFiveOmitTheValuesThatRelease5DoesNotDigest() {
+        stores.getLast().put(ArchiveKeys.createWithheldRulingKey(ROOM), new byte[] {2});
+
+        assertThat(listChecksums(0, NodeProtocol.VERSION_5)).isEqualTo(listChecksums(1, NodeProtocol.VERSION_5));
     }
 
     /** Expected to fail: one comparison covers 64 KiB. */
@@ -181,12 +189,16 @@ class StoreDigestTest {
     }
 
     private List<Long> listChecksums(int replicaIndex) {
+        return listChecksums(replicaIndex, NodeProtocol.VERSION_6);
+    }
+
+    private List<Long> listChecksums(int replicaIndex, int protocolVersion) {
         List<Long> checksums = new ArrayList<>();
         byte[] afterKey = new byte[0];
         do {
             StoreDigest digest = StoreDigest.compute(stores.get(replicaIndex), afterKey);
             checksums.add(digest.checksum());
-            afterKey = digest.nextAfterKey();
+            afterKey = StoreDigest.limitToVersion(digest.nextAfterKey(), protocolVersion);
         } while (afterKey.length > 0);
         return checksums;
     }

@@ -47,9 +47,9 @@ class EarlierRecordsTest {
         assertThat(archive.getLateWinners().listWinners(ROOM, 1)).isEmpty();
     }
 
-    /** Release 0.4.0 applies the same records, and tolerates a reaction time of only 20 ms above the round trip. */
+    /** Releases 0.4.0 and 0.5.0 apply the same records, and tolerate a reaction time of only 20 ms above the round trip. */
     @ParameterizedTest
-    @CsvSource({"4, 20, 2", "4, 21, 1", "4, 34, 1", "5, 34, 2", "5, 35, 1"})
+    @CsvSource({"4, 20, 2", "4, 21, 1", "4, 34, 1", "5, 20, 2", "5, 21, 1", "6, 34, 2", "6, 35, 1"})
     void lateAnswerHasTheToleranceOfItsRulingsVersion(int version, int excessMillis, int expectedPosition) {
         openQuestion(null);
         bindAnswer(version, "first", 300, 0, null);
@@ -139,7 +139,7 @@ class EarlierRecordsTest {
     private void ruleQuestion(int version, CloseEvidence.Reason reason) {
         Question question = state.findRoom(ROOM).getOpenQuestion();
         long limitMicros = version == 2 ? Durations.UNKNOWN : question.getCollectionLimitMicros();
-        var close = new CloseEvidence(reason, 1, 1, 0, 0, limitMicros, version < 5 ? CloseEvidence.UNKNOWN_COUNT : 0);
+        var close = new CloseEvidence(reason, 1, 1, 0, 0, limitMicros, 0).limitToVersion(version);
         String digest = RankingBuilder.computeRanking(ROOM, question, reason, Ranking.FORMAT)
                 .getShared()
                 .summary()

@@ -27,7 +27,7 @@ class ReconnectStormTest {
 
     @Test
     void noTimeoutIsExtendedWhileAReplicaCannotReadTheAnnouncement() {
-        shard.protocolVersion = NodeProtocol.VERSION_5 - 1;
+        shard.protocolVersion = NodeProtocol.VERSION_5;
         joinPlayers(1_100);
 
         assertThat(players).allMatch(player -> player.timeoutsFrameCount == 0);

@@ -3,6 +3,7 @@ package io.fairbuzz.core.scenario;
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.MemoryStore;
 import io.fairbuzz.core.codec.BinaryReader;
+import io.fairbuzz.core.codec.Encodable;
 import io.fairbuzz.core.gateway.Gateway;
 import io.fairbuzz.core.gateway.GatewayLoad;
 import io.fairbuzz.core.gateway.ShardNetwork;
@@ -64,6 +65,7 @@ final class ShardFixture implements ReplicaEnvironment {
     int lateWinnerCount;
     final List<TimeoutCause> timeoutCauses = new ArrayList<>();
     int protocolVersion = Integer.MAX_VALUE;
+    Consumer<Encodable> packetListener = _ -> {};
     int stepPlayerCount = ReplicaEnvironment.super.getStepPlayerCount();
 
     private final Queue<Runnable> packets = new ArrayDeque<>();
@@ -112,6 +114,7 @@ final class ShardFixture implements ReplicaEnvironment {
                 batch.messages().removeIf(GatewayMessage.ReportQuestionAge.class::isInstance);
             }
             probeCount += packet instanceof GatewayPacket.Probe ? 1 : 0;
+            packetListener.accept(packet);
             var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
             Runnable delivery = () -> selectSender(nodeId).receivePacket("gateway", id, decoded);
             if (outboundDelayMillis > 0) {
@@ -363,6 +366,7 @@ final class ShardFixture implements ReplicaEnvironment {
         var gateway = gatewayId == gatewayA.id ? gatewayA : gatewayB;
         if (!gateway.partitioned && !gateway.inboundBlocked) {
             String fromNodeId = sender;
+            packetListener.accept(packet);
             var decoded = ReplicaPacket.read(new BinaryReader(packet.encode()));
             gateway.inbox.add(() -> gateway.core.receivePacket(fromNodeId, 0, decoded));
         }
