@@ -12,7 +12,8 @@ const DEADLINE_MS = WINDOW_MS + SHORT_ALLOWANCE.max_link_delay_ms;
 const RECONNECT_ALLOWANCE_MS = getReconnectAllowanceMs(SHORT_ALLOWANCE);
 /** A reloading page need not notice a silence first, but must load. */
 const RELOAD_MS = RECONNECT_ALLOWANCE_MS - 900;
-const SESSION_END_MS = 2 * SHORT_ALLOWANCE.min_allowance_ms;
+/** A new session need neither notice a silence nor load. */
+const SESSION_END_MS = RECONNECT_ALLOWANCE_MS - 3600;
 const MAX_SERVICE_LAG_MS = 1500;
 
 /**
@@ -43,7 +44,7 @@ async function expectDuration(cluster, minMs, maxMs, playQuestion) {
 
 /** @type {import('./game.js').ClusterProbes} */
 export const WAIT_PROBES = {
-  'an ended session is awaited for twice the minimum allowance': (cluster) =>
+  'an ended session is awaited for one join': (cluster) =>
     expectDuration(cluster, SESSION_END_MS, SESSION_END_MS, (client) => client.closeSocket(4005)),
 
   'a close that a page or a proxy may have sent is awaited for one reload': (cluster) =>

@@ -120,16 +120,13 @@ class MutationTest {
                 "remainingMicros > 0 ? Liveness.SILENT : timeout",
                 "Liveness.SILENT",
                 WaitScenario.VANISH),
-        HALVE_THE_PROBE_TIMEOUT(
-                "timing/Timeouts.java",
-                "Math.min(2 * settings.minAllowanceMicros()",
-                "Math.min(settings.minAllowanceMicros()",
-                WaitScenario.HANDOFF),
-        TIME_OUT_BEFORE_THE_DEADLINE(
+        SHORTEN_THE_PROBE_TIMEOUT(
                 "gateway/LivenessReporter.java",
-                "delivery != null && delivery.isAwaited()",
-                "false",
-                WaitScenario.ANSWER_AT_THE_END_OF_AN_OUTAGE),
+                "getMaxSilenceMicros(settings.maxLinkDelayMicros()",
+                "$0 - 500_000",
+                WaitScenario.OUTAGE_AT_THE_PROMPT),
+        IGNORE_THE_ROUND_TRIP_OF_AN_OUTAGE(
+                "gateway/ConnectionProber.java", "return outageMicros +", "$0 0 *", WaitScenario.OUTAGE_OF_A_SLOW_LINK),
         NEVER_PROMPT_A_STANDBY(
                 "primary/room/Hedger.java",
                 "subscribeStandby.accept(player, attachment);",
@@ -138,12 +135,15 @@ class MutationTest {
         TIME_OUT_WITHOUT_A_STANDBY(
                 "wait/WaitPolicy.java", "|| wait.hasStandby()", "|| true", WaitScenario.STALLED_ONLY_CONNECTION),
         TRUST_AN_ABANDONED_STANDBY(
-                "gateway/LivenessReporter.java", "unproven = true;", "", WaitScenario.ABANDONED_STANDBY),
+                "gateway/LivenessReporter.java",
+                "unproven = true;",
+                "",
+                WaitScenario.STALL_BESIDE_AN_ABANDONED_STANDBY),
         TRUST_A_STANDBY_WITHOUT_A_REPLY(
                 "gateway/LivenessReporter.java",
                 "this.unproven = prober.isStandby();",
                 "",
-                WaitScenario.STANDBY_WITHOUT_A_WELCOME),
+                WaitScenario.HELD_JOIN_BESIDE_A_STANDBY_WITHOUT_A_WELCOME),
         TIME_OUT_BEFORE_THE_CENSUS(
                 "timing/SilenceMonitor.java",
                 "census.rulesOutAlarm(probedAt, getMainConnectionCount(), now)",
@@ -187,23 +187,25 @@ class MutationTest {
                 "false",
                 WaitScenario.OUTAGE_INSIDE_THE_WINDOW),
         AWAIT_A_CLOSED_PAGE_AS_IF_LOST(
-                "wait/WaitPolicy.java", "case UNLOAD ->", "$0 true ? reconnectMicros :", WaitScenario.CLOSED_PAGE),
+                "wait/WaitPolicy.java",
+                "case UNLOAD, AMBIGUOUS ->",
+                "$0 true ? reconnectMicros :",
+                WaitScenario.CLOSED_PAGE),
         IGNORE_THE_ROUND_TRIPS_OF_A_RELOAD(
                 "wait/WaitPolicy.java",
                 "RELOAD_ROUND_TRIP_COUNT = 15",
                 "RELOAD_ROUND_TRIP_COUNT = 0",
-                WaitScenario.RELOAD_ON_A_SLOW_LINK),
-        IGNORE_THE_SECOND_RESET(
-                "wait/WaitPolicy.java", "return wait.sessionHadStandby", "return false", WaitScenario.CRASH),
+                WaitScenario.NEW_SESSION_AFTER_A_RELOAD_ON_A_SLOW_LINK),
+
         IGNORE_THE_STANDBY_AFTER_A_NODE_FAULT(
                 "wait/WaitPolicy.java",
-                "if (!closed && isUnreachable(wait))",
+                "if (nodeFault && isUnreachable(wait))",
                 "if (false)",
                 WaitScenario.VANISH_WITH_NODE),
-        IGNORE_AN_EXTENDED_PROMOTION(
+        TRUST_A_SILENT_STANDBY_AFTER_A_RESET(
                 "wait/WaitPolicy.java",
-                "? reconnectMicros : 0;",
-                "? 0 : 0;",
+                "if (nodeFault && isUnreachable(wait))",
+                "if (!closed && isUnreachable(wait))",
                 WaitScenario.RESET_BESIDE_A_STALLED_STANDBY_OF_A_LARGE_GATEWAY),
         NEVER_ANNOUNCE_EXTENDED_TIMEOUTS(
                 "gateway/TimeoutAnnouncer.java",
@@ -211,6 +213,10 @@ class MutationTest {
                 "{}",
                 WaitScenario.KILL_BESIDE_A_STALLED_STANDBY_OF_A_LARGE_GATEWAY),
         SKIP_THE_MASS_RESET("wait/ShardMonitor.java", "member.massReset = true;", "", WaitScenario.MASS_RESET),
+        IGNORE_A_MASS_LOSS(
+                "wait/MassLoss.java", "missingMembers.add(loss.getKey());", "", WaitScenario.LONG_STALL_OF_HALF),
+        NEVER_END_A_MASS_LOSS(
+                "wait/ShardMonitor.java", "massLoss.checkReturns(now);", "", WaitScenario.VANISH_IN_A_MASS_LOSS),
         IGNORE_FURTHER_ALARMS(
                 "wait/WaitPolicy.java",
                 "Math.max(monitor.joinAlarmAt, monitor.findBlockedTime(wait))",

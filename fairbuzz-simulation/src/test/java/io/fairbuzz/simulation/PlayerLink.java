@@ -27,6 +27,8 @@ final class PlayerLink {
 
     final Kind kind;
     long stalledUntil;
+    /** Replaces the round trips of {@link #kind}, unless it is 0. */
+    long fixedRoundTripMicros;
 
     private long maxTransitMicros;
     /** When each frame in the network was sent, oldest first. */
@@ -73,6 +75,9 @@ final class PlayerLink {
     }
 
     long drawOneWayMicros() {
+        if (fixedRoundTripMicros > 0) {
+            return fixedRoundTripMicros / 2;
+        }
         boolean steady = kind == Kind.MOBILE && simulator.drawBoolean(0.85);
         return (steady
                         ? kind.minRoundTripMicros

@@ -8,11 +8,11 @@ import java.util.function.Consumer;
 /** One rule of the waiting policy each: the faults that few random seeds draw, and the bounds that no history check states. */
 @SuppressWarnings("ImmutableEnumChecker")
 enum WaitScenario {
-    VANISH(Setup.STANDBY, Expectation.within(2800), run -> run.scheduleAt(0, () -> run.dropPlayer(0))),
-    CLOSED_PAGE(Setup.STANDBY, Expectation.within(2800), run -> run.scheduleAt(0, () -> run.closePage(0))),
+    VANISH(Setup.STANDBY, Expectation.within(3500), run -> run.scheduleAt(0, () -> run.dropPlayer(0))),
+    CLOSED_PAGE(Setup.STANDBY, Expectation.within(7800), run -> run.scheduleAt(0, () -> run.closePage(0))),
     CRASH(
             Setup.STANDBY,
-            Expectation.within(2800),
+            Expectation.within(8700),
             run -> run.scheduleAt(0, () -> {
                 run.resetConnections(1);
                 run.dropPlayer(0);
@@ -29,6 +29,8 @@ enum WaitScenario {
                 }
             }),
     HANDOFF(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(0, () -> run.stallLink(1950))),
+    OUTAGE_AT_THE_PROMPT(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(0, () -> run.stallLink(2800))),
+    OUTAGE_OF_A_SLOW_LINK(Setup.SLOW_LINK, Expectation.WIN, run -> run.scheduleAt(400, () -> run.stallLink(2800))),
     OUTAGE_ACROSS_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(-1950, () -> run.stallLink(2700))),
     TIMEOUT_JUST_BEFORE_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> {
         run.excludeOtherPlayers();
@@ -82,7 +84,7 @@ enum WaitScenario {
                 run.scheduleAt(0, () -> run.holdJoins(1, 4000));
             }),
     STANDBY_WITHOUT_A_WELCOME(
-            Setup.SLOW_LINK, Expectation.WIN, run -> run.scheduleAt(-12_000, run::stallAtStandbyJoin)),
+            Setup.SLOW_LINK, Expectation.WIN, run -> run.scheduleAt(-12_000, () -> run.stallAtStandbyJoin(0))),
     STANDBY_STALLS_AFTER_A_RESET(Setup.SLOW_LINK, Expectation.WIN, run -> {
         run.setFastestReaction(500);
         run.scheduleAt(0, run::resetMainConnection);
@@ -124,6 +126,19 @@ enum WaitScenario {
             run.resetConnections(1);
         });
     }),
+    STALL_BESIDE_AN_ABANDONED_STANDBY(Setup.STANDBY, Expectation.WIN, run -> {
+        run.scheduleAt(-300, () -> run.players.getFirst().disruptSession(SimulatedPlayer.Disruption.SILENT_RECONNECT));
+        run.scheduleAt(0, () -> {
+            run.holdJoins(1, 5000);
+            run.stallConnections(0, false, 20_000);
+        });
+    }),
+    HELD_JOIN_BESIDE_A_STANDBY_WITHOUT_A_WELCOME(
+            Setup.SLOW_LINK, Expectation.WIN, run -> run.scheduleAt(-12_000, () -> run.stallAtStandbyJoin(5000))),
+    NEW_SESSION_AFTER_A_RELOAD_ON_A_SLOW_LINK(Setup.SLOW_LINK, Expectation.WIN, run -> {
+        run.scheduleAt(-600, () -> run.endSession(0));
+        run.scheduleAt(2400, () -> run.players.getFirst().startSession());
+    }),
     RELOAD_ON_A_SLOW_LINK(Setup.SLOW_LINK, Expectation.WIN, run -> {
         run.scheduleAt(-600, () -> run.closePage(0));
         run.scheduleAt(2400, () -> run.players.getFirst().startSession());
@@ -139,6 +154,17 @@ enum WaitScenario {
             run -> run.scheduleAt(0, () -> {
                 run.holdJoins(1, 10_000);
                 run.resetConnections(NEIGHBORHOOD_SIZE);
+            })),
+    LONG_STALL_OF_HALF(
+            new Setup(2 * Setup.PLAYER_COUNT, Setup.PLAYER_COUNT, PlayerLink.Kind.STEADY_SLOW, true, 600),
+            Expectation.WIN,
+            run -> run.scheduleAt(0, () -> run.stallPlayers(Setup.PLAYER_COUNT, 30_000))),
+    VANISH_IN_A_MASS_LOSS(
+            new Setup(2 * Setup.PLAYER_COUNT, 2 * Setup.PLAYER_COUNT, PlayerLink.Kind.FIBER, true, 600),
+            Expectation.within(17_500),
+            run -> run.scheduleAt(0, () -> {
+                run.resetConnections(Setup.PLAYER_COUNT);
+                run.dropPlayer(0);
             })),
     REPEATED_RESETS(Setup.SLOW_LINK, Expectation.WIN, run -> {
         run.scheduleAt(0, () -> run.holdJoins(1, 26_000));

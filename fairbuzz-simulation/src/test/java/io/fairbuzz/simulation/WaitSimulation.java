@@ -10,6 +10,7 @@ import io.fairbuzz.protocol.player.ServerMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Plays one question of a {@link WaitScenario} with honest players and the default settings. The seed determines the cluster
@@ -27,39 +28,49 @@ final class WaitSimulation {
     private final Cluster cluster;
     private final RoomRecorder room;
     private final SimulatedHost host;
-    private final WaitScenario scenario;
+    private final String name;
+    private final WaitScenario.Setup setup;
+    private final Consumer<WaitSimulation> script;
     private final Node homeNode;
     /** Varies against the phase of the pings. */
     private final long openingAt;
 
     private List<String> excludedPlayers = List.of();
+    private QuestionSettings.CloseAfter closeAfter;
     private WaitScenario.Expectation expected;
     private HostReply.RulingPage ruling;
     private long openedAt;
     private long ruledAt;
 
     private WaitSimulation(Simulator simulator, WaitScenario scenario) {
-        this.simulator = simulator;
-        this.scenario = scenario;
+        this(simulator, scenario.name(), scenario.setup, scenario.script);
         expected = scenario.expectation;
+    }
+
+    private WaitSimulation(
+            Simulator simulator, String name, WaitScenario.Setup setup, Consumer<WaitSimulation> script) {
+        this.simulator = simulator;
+        this.name = name;
+        this.setup = setup;
+        this.script = script;
+        expected = WaitScenario.Expectation.WIN;
         openingAt = simulator.drawMicros(12_000, 14_000);
         cluster = new Cluster(simulator);
         room = new RoomRecorder(cluster, new ArrayList<>(), RoomRecorder.SETTINGS.getFirst());
         host = new SimulatedHost(room, () -> true);
         List<Node> nodes = simulator.drawPermutation(cluster.nodes);
         homeNode = nodes.getFirst();
-        for (int index = 0; index < scenario.setup.playerCount(); index++) {
+        for (int index = 0; index < setup.playerCount(); index++) {
             PlayerRecorder player = new PlayerRecorder(
                     room,
                     "p" + index,
-                    index == 0 ? scenario.setup.linkKind() : PlayerLink.Kind.FIBER,
+                    index == 0 ? setup.linkKind() : PlayerLink.Kind.FIBER,
                     Cheat.NONE,
-                    scenario.setup.usesStandby());
+                    setup.usesStandby());
             player.fixedIntent = new Intent(Intent.Behavior.ANSWER, index == 0 ? 150_000 : 300_000, "a");
             room.players.add(player);
-            Node node = index < scenario.setup.neighborhoodSize()
-                    ? homeNode
-                    : simulator.drawElement(nodes.subList(1, nodes.size()));
+            Node node =
+                    index < setup.neighborhoodSize() ? homeNode : simulator.drawElement(nodes.subList(1, nodes.size()));
             players.add(new SimulatedPlayer(player, node, 0));
         }
     }
@@ -79,6 +90,23 @@ final class WaitSimulation {
         });
     }
 
+    /** Plays {@code script}, after which player 0 must win. */
+    static Simulation.Result runScript(
+            String name, WaitScenario.Setup setup, Consumer<WaitSimulation> script, long seed, boolean tracing) {
+        return Simulation.captureResult(
+                seed, tracing, simulator -> new WaitSimulation(simulator, name, setup, script).run());
+    }
+
+    /** Lets the first answer end the question. */
+    void enableBuzzerMode() {
+        closeAfter = new QuestionSettings.CloseAfter(1, 0);
+    }
+
+    /** Fixes the round trip of the link of player 0. */
+    void setRoundTrip(long roundTripMillis) {
+        players.getFirst().recorder.link.fixedRoundTripMicros = roundTripMillis * 1000;
+    }
+
     /** {@code offsetMillis} counts from the opening. */
     void scheduleAt(long offsetMillis, Runnable action) {
         simulator.scheduleAt(openingAt + offsetMillis * 1000, action);
@@ -91,6 +119,20 @@ final class WaitSimulation {
     void closePage(int index) {
         players.get(index).unloadPage(true);
         dropPlayer(index);
+    }
+
+    /** Ends the session without the notice of an unload. */
+    void endSession(int index) {
+        players.get(index).disconnectSession();
+        dropPlayer(index);
+    }
+
+    /** Stalls all connections of the first {@code playerCount} players, and holds their new ones. */
+    void stallPlayers(int playerCount, long durationMillis) {
+        holdJoins(playerCount, durationMillis);
+        for (int index = 0; index < playerCount; index++) {
+            stallConnections(index, true, durationMillis);
+        }
     }
 
     void stallLink(long durationMillis) {
@@ -137,14 +179,15 @@ final class WaitSimulation {
                 node -> node.proxyStall.extendStall(ProxyStall.Direction.DOWNLINK, computeTimeAfter(durationMillis)));
     }
 
-    /** Stalls the downlinks of player 0 once a new standby has sent its join. */
-    void stallAtStandbyJoin() {
+    /** Stalls the downlinks of player 0 once a new standby has sent its join, and holds new connections for {@code heldMillis}. */
+    void stallAtStandbyJoin(long heldMillis) {
         if (listOpenSockets(0).stream().anyMatch(socket -> socket.standby && socket.joinSent && !socket.isJoined())) {
             listOpenSockets(0)
                     .forEach(socket ->
                             socket.stall.extendStall(ProxyStall.Direction.DOWNLINK, computeTimeAfter(20_000)));
+            holdJoins(1, heldMillis);
         } else {
-            simulator.scheduleAfter(POLL_INTERVAL_MICROS, this::stallAtStandbyJoin);
+            simulator.scheduleAfter(POLL_INTERVAL_MICROS, () -> stallAtStandbyJoin(heldMillis));
         }
     }
 
@@ -239,10 +282,10 @@ final class WaitSimulation {
         host.sendRequest(
                 new HostRequest.CreateRoom(room.id, room.settings),
                 _ -> players.forEach(SimulatedPlayer::startSession));
-        scenario.script.accept(this);
+        script.accept(this);
         scheduleAt(0, () -> {
             var settings = new QuestionSettings(
-                    "{}", scenario.setup.windowMillis() * 1000L, 0, null, null, excludedPlayers, "00");
+                    "{}", setup.windowMillis() * 1000L, 0, null, closeAfter, excludedPlayers, "00");
             QuestionRecorder question = room.addQuestion(settings);
             host.sendRequest(new HostRequest.OpenQuestion(room.id, 1, settings), _ -> {
                 openedAt = simulator.getTime();
@@ -252,7 +295,7 @@ final class WaitSimulation {
         while (ruling == null && simulator.getTime() < openingAt + MAX_QUESTION_MICROS) {
             simulator.runUntil(simulator.getTime() + POLL_INTERVAL_MICROS);
         }
-        Check.LIVENESS.require(ruling != null, () -> scenario + " has no ruling");
+        Check.LIVENESS.require(ruling != null, () -> name + " has no ruling");
         String winner = ruling.summary().winner();
         long waitMillis = (ruledAt - openedAt) / 1000;
         Check.WAIT_FOLLOWS_THE_TABLE.require(
@@ -260,7 +303,7 @@ final class WaitSimulation {
                         && (!expected.fastestWins() || winner.equals("p0"))
                         && waitMillis >= expected.minMillis()
                         && waitMillis <= expected.maxMillis(),
-                () -> scenario + " has winner=" + winner + " and waitMillis=" + waitMillis + ", expected " + expected);
+                () -> name + " has winner=" + winner + " and waitMillis=" + waitMillis + ", expected " + expected);
     }
 
     private void pollRuling(QuestionRecorder question) {

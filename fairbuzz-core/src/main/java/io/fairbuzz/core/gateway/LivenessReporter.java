@@ -5,10 +5,8 @@ import io.fairbuzz.core.model.Liveness;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.stream.PrimaryMessage;
-import io.fairbuzz.core.timing.ConnectionClock;
 import io.fairbuzz.core.timing.GatewayClock;
 import io.fairbuzz.core.timing.Timeouts;
-import org.jspecify.annotations.Nullable;
 
 /** Reports the {@link Liveness} of one player's connection, from which the primary decides to hedge or to stop waiting. */
 final class LivenessReporter {
@@ -32,7 +30,6 @@ final class LivenessReporter {
     /** Whether the client may not be using this standby: it has yet to respond, or has joined another main connection since. */
     private boolean unproven;
 
-    private long allowanceMicros;
     private int lastRuling;
     /** The last ping before {@link #lastRuling}. */
     private int pingIdBeforeRuling;
@@ -61,7 +58,7 @@ final class LivenessReporter {
         probedAt = Timeouts.NEVER;
     }
 
-    void startProbe(PrimaryMessage.Probe probe, RoomSettings settings) {
+    void startProbe(PrimaryMessage.Probe probe) {
         long now = gatewayClock.readClock();
         if (prober.isAnswered(prober.getLastPingId())) {
             prober.sendPing(true);
@@ -73,7 +70,6 @@ final class LivenessReporter {
         if (probedAt == Timeouts.NEVER || probedQuestion != probe.question()) {
             probedAt = now;
             probedQuestion = probe.question();
-            allowanceMicros = prober.estimator.getAllowanceMicros(now, settings);
         }
         reported = reported.isTimedOut() ? reported : Liveness.SILENT;
     }
@@ -92,14 +88,11 @@ final class LivenessReporter {
                 || stream.getProtocolVersion() < NodeProtocol.VERSION_5) {
             return Timeouts.NEVER;
         }
-        long roundTripMicros = prober.estimator.getBaseRoundTripMicros();
-        return since
-                + prober.getQueueDelayMicros()
-                + Math.max(Timeouts.HEDGE_DELAY_MICROS, roundTripMicros * 5 / 4 + SLOW_LINK_MARGIN_MICROS);
+        return since + getHedgeDelayMicros();
     }
 
     /** Sends a due report, and returns the time of the next check. */
-    long checkLiveness(@Nullable PromptDelivery delivery, RoomSettings settings) {
+    long checkLiveness(RoomSettings settings) {
         long drainedAt = gatewayClock.getDrainedAt();
         if (drainedAt > getHedgeTime()) {
             reportLiveness(Liveness.SILENT);
@@ -113,7 +106,7 @@ final class LivenessReporter {
         }
         // A disturbance is recorded after the fact, so it can withdraw a timeout.
         boolean alone = prober.clock.isAlone();
-        long remainingMicros = computeRemainingMicros(delivery, settings, !alone);
+        long remainingMicros = computeRemainingMicros(settings, !alone);
         if (remainingMicros <= 0 && !reported.isTimedOut() && !prober.clock.isAlarmDecided()) {
             return drainedAt + MIN_CHECK_INTERVAL_MICROS;
         }
@@ -125,19 +118,18 @@ final class LivenessReporter {
                         : Timeouts.HEDGE_DELAY_MICROS);
     }
 
-    /** A link is awaited for at least its allowance, and at most {@code max_link_delay_ms}, from its first unanswered probe. */
-    private long computeRemainingMicros(@Nullable PromptDelivery delivery, RoomSettings settings, boolean compared) {
-        ConnectionClock clock = prober.clock;
-        long silenceMicros = clock.measureSilence(clock.getProbedAt(), compared);
-        long probeMicros = Timeouts.getProbeTimeoutMicros(settings, gatewayClock.isStandbyEnabled())
-                - clock.measureSilence(probedAt, compared);
-        long allowedMicros = prober.isStandby() ? 0 : allowanceMicros - silenceMicros;
-        if (!prober.isStandby() && delivery != null && delivery.isAwaited()) {
-            // An answer that was given late in the silence has met little delay.
-            allowedMicros = Math.max(
-                    allowedMicros, delivery.getTimeoutMicros() - clock.measureSilence(delivery.sentLatest, compared));
-        }
-        return Math.min(Math.max(probeMicros, allowedMicros), settings.maxLinkDelayMicros() - silenceMicros);
+    /** A link is awaited for an outage of {@code max_link_delay_ms}, from its first unanswered probe. */
+    private long computeRemainingMicros(RoomSettings settings, boolean compared) {
+        // An idle standby is first probed when the main connection's probe has been unanswered for the hedge delay.
+        long since = Math.min(
+                prober.clock.getProbedAt(), prober.isStandby() ? probedAt - getHedgeDelayMicros() : Timeouts.NEVER);
+        return prober.getMaxSilenceMicros(settings.maxLinkDelayMicros()) - prober.clock.measureSilence(since, compared);
+    }
+
+    private long getHedgeDelayMicros() {
+        long roundTripMicros = prober.estimator.getBaseRoundTripMicros();
+        return prober.getQueueDelayMicros()
+                + Math.max(Timeouts.HEDGE_DELAY_MICROS, roundTripMicros * 5 / 4 + SLOW_LINK_MARGIN_MICROS);
     }
 
     private void reportLiveness(Liveness liveness) {

@@ -259,6 +259,23 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Sets {@link Participant#timeout}. */
+    record MarkTimeout(String roomId, int question, String playerId, Participant.Timeout timeout) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_6;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(239)
+                    .writeString(roomId)
+                    .writeNumber(question)
+                    .writeString(playerId)
+                    .writeEnum(timeout);
+        }
+    }
+
     /** The player has joined during the open question, and may get its prompt ahead of a queued one. No snapshot holds this. */
     record MarkRejoin(String roomId, int question, String playerId) implements LogRecord {
         @Override
@@ -717,6 +734,12 @@ public sealed interface LogRecord extends Encodable {
             case 120 ->
                 new MarkFirstPrompt(
                         reader.readString(), reader.readInt(), reader.readOptionalString(), reader.readLong());
+            case 239 ->
+                new MarkTimeout(
+                        reader.readString(),
+                        reader.readInt(),
+                        reader.readString(),
+                        reader.readEnum(Participant.Timeout.values()));
             case 238 -> new MarkRejoin(reader.readString(), reader.readInt(), reader.readString());
             case 20 -> new CreateRoom(reader.readString(), RoomSettings.read(reader), RoomMetadata.read(reader));
             case 21 -> new ClaimRoomId(reader.readString(), RoomClaim.read(reader));

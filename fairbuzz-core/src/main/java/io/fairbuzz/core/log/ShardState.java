@@ -133,6 +133,10 @@ public final class ShardState {
                 Question question = findOpenQuestion(pass.roomId(), pass.question());
                 yield question != null && question.bindPass(pass.playerId());
             }
+            case LogRecord.MarkTimeout mark -> {
+                Question question = findOpenQuestion(mark.roomId(), mark.question());
+                yield question != null && question.setTimeout(mark.playerId(), mark.timeout());
+            }
             case LogRecord.MarkPromptWithheld mark -> {
                 Question question = findOpenQuestion(mark.roomId(), mark.question());
                 yield question != null && question.setPromptWithheld(mark.playerId(), mark.withheld());

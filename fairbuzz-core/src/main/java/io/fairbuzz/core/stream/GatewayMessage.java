@@ -181,12 +181,16 @@ public sealed interface GatewayMessage extends Encodable {
         }
     }
 
-    /** Covers all connections of the gateway's node, in lower bounds on the primary's clock. Needs protocol version 4. */
-    record ReportActivity(long lastRoundTripAt, long lostAt) implements GatewayMessage {
-        static ReportActivity read(BinaryReader reader) {
-            long lastRoundTripAt = reader.readLong();
-            reader.readLong();
-            return new ReportActivity(lastRoundTripAt, reader.readLong());
+    /**
+     * Covers all connections of the gateway's node, in lower bounds on the primary's clock. Needs protocol version 4.
+     *
+     * @param departedAt only a primary of release 0.4.0 uses it, to tell the departure of its last client from an outage
+     * @param massLossAt {@link RemoteReading#NONE} unless the node has had a further mass loss. Needs protocol version 6
+     */
+    record ReportActivity(long lastRoundTripAt, long departedAt, long lostAt, long massLossAt)
+            implements GatewayMessage {
+        static ReportActivity read(BinaryReader reader, long massLossAt) {
+            return new ReportActivity(reader.readLong(), reader.readLong(), reader.readLong(), massLossAt);
         }
 
         /** No connection has this handle. */
@@ -197,11 +201,12 @@ public sealed interface GatewayMessage extends Encodable {
 
         @Override
         public void write(BinaryWriter writer) {
-            // Release 0.4.0 reads the time of a departure in between.
-            writer.writeByte(57)
-                    .writeNumber(lastRoundTripAt)
-                    .writeNumber(RemoteReading.NONE)
-                    .writeNumber(lostAt);
+            if (massLossAt == RemoteReading.NONE) {
+                writer.writeByte(57);
+            } else {
+                writer.writeByte(59).writeNumber(massLossAt);
+            }
+            writer.writeNumber(lastRoundTripAt).writeNumber(departedAt).writeNumber(lostAt);
         }
     }
 
@@ -327,7 +332,8 @@ public sealed interface GatewayMessage extends Encodable {
             case 47 -> new ReportDisplay(reader.readInt(), reader.readInt(), reader.readLong());
             case 55 -> new ReportAmbiguousClose(reader.readInt(), reader.readLong());
             case 56 -> new ReportTimeout(reader.readInt());
-            case 57 -> ReportActivity.read(reader);
+            case 57 -> ReportActivity.read(reader, RemoteReading.NONE);
+            case 59 -> ReportActivity.read(reader, reader.readLong());
             case 58 -> new ReportPageUnload(reader.readInt(), reader.readLong());
             case 70 -> new ReportMediaLoaded(reader.readInt(), reader.readInt());
             case 130 -> {

@@ -11,6 +11,9 @@ final class PathConfirmation {
     private static final long PING_LEAD_MICROS = Timeouts.SLOW_LINK_MICROS;
     private static final long CHECK_INTERVAL_MICROS = 25_000;
 
+    /** By then a node has detected any outage, which stops the clock. Clients that join but answer no ping would confirm nothing. */
+    private static final long MAX_CONFIRMATION_MICROS = Timeouts.RECONNECT_ALLOWANCE_MICROS;
+
     private final PathClock clock;
     private long confirmedAt;
     private long requestedUntil = Long.MIN_VALUE;
@@ -33,12 +36,17 @@ final class PathConfirmation {
                 && now - confirmedAt > CHECK_INTERVAL_MICROS;
     }
 
+    /** Returns whether a round trip has followed the end of a wait. See {@link #checkWait} for {@code remainingMicros}. */
+    boolean isConfirmed(long remainingMicros, long now) {
+        return remainingMicros + clock.getElapsedMicros(confirmedAt, now) <= 0;
+    }
+
     /** Returns the time until the next check of a wait, or 0 if it has ended. {@code remainingMicros} is negative by the time since it ran out. */
     long checkWait(long remainingMicros, long now) {
         if (remainingMicros > PING_LEAD_MICROS) {
             return remainingMicros - PING_LEAD_MICROS;
         }
-        if (remainingMicros + clock.getElapsedMicros(confirmedAt, now) <= 0) {
+        if (isConfirmed(remainingMicros, now) || remainingMicros < -MAX_CONFIRMATION_MICROS) {
             return 0;
         }
         long delayMicros = remainingMicros > 0 ? remainingMicros : CHECK_INTERVAL_MICROS;

@@ -24,9 +24,10 @@ public final class PlayerWait<C extends ConnectionState> {
 
     boolean sessionHadStandby;
     long disconnectedAt;
+    /** When a connection first fell silent or ended since the last join or recovery, or {@link Timeouts#NEVER}. */
+    long lostAt = Timeouts.NEVER;
+
     long standbyEndedAt = Long.MIN_VALUE;
-    /** Whether the last standby was closed for its silence, of which the client may not know. */
-    boolean standbyClosedByTimeout;
 
     // The reconnect timeout. A join does not end it, because the client may have abandoned that join; a frame does.
     boolean running;
@@ -37,6 +38,8 @@ public final class PlayerWait<C extends ConnectionState> {
     int settledQuestion;
     /** Whether the player was one of many whose connections were reset together. */
     boolean massReset;
+    /** Whether both connections were reset together without a fault of the service. */
+    boolean crashed;
     /** Whether a connection ended before its probe had timed out, so that the client may be dialing. */
     boolean rejoinExpected;
     /** The last time at which a presumed fault may have kept the player from joining. */

@@ -3,7 +3,9 @@ package io.fairbuzz.core.wait;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Liveness;
 import io.fairbuzz.core.stream.GatewayStatus;
+import io.fairbuzz.core.timing.MassLossDetector;
 import io.fairbuzz.core.timing.PathClock;
+import io.fairbuzz.core.timing.RemoteReading;
 import io.fairbuzz.core.timing.SilenceCensus;
 import io.fairbuzz.core.timing.SilenceMonitor;
 import io.fairbuzz.core.timing.SilenceMonitor.TrafficState;
@@ -20,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Detects the faults that can keep a shard's disconnected players from joining: alarms, blocked joins and outages. */
 public final class ShardMonitor {
-    /** After a node fault, one in this many players without a standby may have gone. */
-    private static final int PLAYERS_PER_USUAL_DEPARTURE = 10;
+
+    /** An outage does not explain the loss of a player if a client has completed a round trip this much later. */
+    static final long SEPARATE_LOSS_MICROS = Timeouts.SLOW_LINK_MICROS;
+
+    /** A load balancer's health checks exclude an unresponsive node within this time. */
+    private static final long HEALTH_CHECK_MICROS = 20_000_000;
 
     /** The status of a gateway, whose node may hold a {@code replica} of the shard. */
     public record StreamStatus(GatewayStatus status, boolean replica) {}
@@ -47,6 +53,7 @@ public final class ShardMonitor {
     /** Also stops whenever no client traffic arrives. */
     final PathClock clientTrafficClock;
 
+    final MassLoss massLoss = new MassLoss();
     final PathConfirmation confirmation;
     final AnnouncedTimeouts announcedTimeouts;
 
@@ -77,7 +84,7 @@ public final class ShardMonitor {
 
     private int connectionCount;
     private int standbyJoinCount;
-    private long checkedAt;
+    long checkedAt;
     // The last round trip and the last loss of a client, on this node or any node with a connection of the shard.
     private long lastRoundTripAt;
     private long lostAt = Long.MIN_VALUE;
@@ -87,6 +94,11 @@ public final class ShardMonitor {
     private @Nullable PlayerWait<?> lastLostPlayer;
     private long lastLostPlayerAt = Long.MIN_VALUE;
     private boolean departed;
+    private boolean inOutage;
+    /** The player whose {@link PlayerWait#lostAt} was set last. */
+    private @Nullable PlayerWait<?> latestLoss;
+    /** When {@link #peerUnresponsiveAt} last began to advance. */
+    private long peerUnresponsiveSince = Long.MIN_VALUE;
     /** When several players last owed a replica's node a reply. */
     private long replicaSilentAt = Long.MIN_VALUE;
     /** The last such time after the loss of a player, unless a replica's node has received client traffic since. */
@@ -125,9 +137,23 @@ public final class ShardMonitor {
         confirmation.recordConfirmation(clientRoundTripAt);
     }
 
-    /** Returns whether clients are to be pinged, because a timeout is about to end. */
+    /** Records a node's {@link MassLossDetector#getMassLossAt}, on this clock. */
+    public void recordMassLoss(long massLossAt, long now) {
+        if (massLossAt != RemoteReading.NONE) {
+            massLoss.recordReport(massLossAt, member -> attributeToProxy(member, now));
+        }
+    }
+
+    /** Returns whether clients are to be pinged, because a timeout is about to end, or to tell a player's loss from a later outage. */
     public boolean needsPings(long now) {
-        return confirmation.needsPings(now);
+        if (latestLoss == null || latestLoss.lostAt == Timeouts.NEVER) {
+            return confirmation.needsPings(now);
+        }
+        long separatedAt = latestLoss.lostAt + SEPARATE_LOSS_MICROS;
+        return confirmation.needsPings(now)
+                || (lastRoundTripAt <= separatedAt
+                        && now > separatedAt
+                        && now < separatedAt + Timeouts.SLOW_LINK_MICROS);
     }
 
     /** Returns whether players are present and have no connection, without any sign of an outage. */
@@ -135,9 +161,15 @@ public final class ShardMonitor {
         return departed;
     }
 
+    /** Returns whether the timeouts are stopped because the last clients were lost together, although the nodes work. */
+    public boolean isInOutage() {
+        return inOutage;
+    }
+
     /** Call when the seat of {@code wait} is released, so that its player cannot count twice toward an alarm. */
     public void removePlayer(PlayerWait<?> wait) {
         withdrawReset(wait);
+        massLoss.removePlayer(wait);
         setDisconnected(wait, false);
     }
 
@@ -150,8 +182,9 @@ public final class ShardMonitor {
         boolean redirectingJoins = local != null
                 && local.isAtConnectionLimit()
                 && streams.stream().anyMatch(stream -> isAccepting(stream.status()));
-        if (!node.acceptingPlayers()
-                || !(local == null || local.isAcceptingJoins(now) || replaced || redirectingJoins)) {
+        boolean acceptingJoins = node.acceptingPlayers()
+                && (local == null || local.isAcceptingJoins(now) || replaced || redirectingJoins);
+        if (!acceptingJoins) {
             clock.recordDisturbance(checkedAt, now);
             evidenceClock.recordDisturbance(checkedAt, now);
         }
@@ -183,8 +216,9 @@ public final class ShardMonitor {
         boolean localAlarm = local != null && local.getTrafficState().isAlarm();
         joinAlarmAt = localAlarm || (alarmAt == now && !replicaWorking) ? now : joinAlarmAt;
         checkReplicas(replicaHasTraffic, now);
-        checkOutage(hasClientTraffic, nodeHasTraffic, now);
+        inOutage = checkOutage(hasClientTraffic, nodeHasTraffic, now) && !nodeHasTraffic && acceptingJoins;
         checkJoins(node.peerUnresponsive(), now);
+        massLoss.checkReturns(now);
         checkedAt = now;
     }
 
@@ -192,7 +226,16 @@ public final class ShardMonitor {
         connectionCount++;
         standbyJoinCount += connection.joinedAsStandby ? 1 : 0;
         returnedCount += !replayed && (connection.standby || missingPlayers.contains(wait)) ? 1 : 0;
+        massLoss.recordReturn(wait);
         setDisconnected(wait, false);
+    }
+
+    /** Call when a connection of {@code wait} falls silent or ends. */
+    void recordPlayerLoss(PlayerWait<?> wait, long now) {
+        if (wait.lostAt == Timeouts.NEVER) {
+            wait.lostAt = now;
+            latestLoss = wait;
+        }
     }
 
     void recordDetach(ConnectionState connection) {
@@ -208,7 +251,11 @@ public final class ShardMonitor {
             lastLostPlayer = wait;
             lastLostPlayerAt = now;
         }
-        if (cause != CloseCause.RESET && cause != CloseCause.AMBIGUOUS) {
+        boolean reset = cause == CloseCause.RESET || cause == CloseCause.AMBIGUOUS;
+        if (reset || cause == CloseCause.TIMEOUT) {
+            massLoss.recordLoss(wait, now);
+        }
+        if (!reset) {
             return;
         }
         resetTimesByPlayer.putLast(wait, now);
@@ -249,6 +296,11 @@ public final class ShardMonitor {
         return Math.max(Math.max(alarmAt, nodeFaultAt), peerUnresponsiveAt);
     }
 
+    /** Returns whether a proxy may have passed a connection to an unresponsive node after {@code time}. */
+    boolean mayProxyUseUnresponsivePeer(long time) {
+        return peerUnresponsiveAt >= time && peerUnresponsiveSince > time - HEALTH_CHECK_MICROS;
+    }
+
     void setDisconnected(PlayerWait<?> wait, boolean disconnected) {
         if (disconnected) {
             disconnectedPlayers.add(wait);
@@ -279,16 +331,21 @@ public final class ShardMonitor {
         }
     }
 
-    /** A proxy has sent the close frames of a mass reset. */
+    /** A proxy has sent the close frames of players who are lost together. */
+    private static void attributeToProxy(PlayerWait<?> member, long now) {
+        if (member.cause == PlayerWait.Cause.CLOSED) {
+            member.cause = PlayerWait.Cause.LOST;
+            member.probeDue = true;
+        }
+        member.crashed = false;
+        member.timer.scheduleNoLaterThan(now);
+    }
+
     private void markMassReset(long now) {
         while (!unmarkedResets.isEmpty()) {
             PlayerWait<?> member = unmarkedResets.removeFirst();
             member.massReset = true;
-            if (member.cause == PlayerWait.Cause.CLOSED) {
-                member.cause = PlayerWait.Cause.LOST;
-                member.probeDue = true;
-            }
-            member.timer.scheduleNoLaterThan(now);
+            attributeToProxy(member, now);
         }
     }
 
@@ -315,7 +372,8 @@ public final class ShardMonitor {
         }
     }
 
-    private void checkOutage(boolean hasClientTraffic, boolean nodeHasTraffic, long now) {
+    /** Returns whether there is one. */
+    private boolean checkOutage(boolean hasClientTraffic, boolean nodeHasTraffic, long now) {
         boolean trafficMissing = !hasClientTraffic && presentPlayerCount > 0;
         if (trafficMissing && !missingPlayers.isEmpty()) {
             // The last client was lost before the players of a node fault could return.
@@ -336,19 +394,20 @@ public final class ShardMonitor {
         }
         // The silence of a remaining connection may yet prove to be an outage.
         departed = trafficMissing && !outage && connectionCount == 0;
+        return outage;
     }
 
     /**
-     * No running node sees a blocked join. Its signs are an unresponsive node, to which a proxy may pass it, or that most
-     * of a fault's players are still missing, as when their surge overloads a proxy.
+     * No running node sees a blocked join. Its signs are an unresponsive node, to which a proxy may pass it, or that more
+     * of a fault's players are still missing than may have gone, as when their surge overloads a proxy.
      */
     private void checkJoins(boolean peerUnresponsive, long now) {
+        peerUnresponsiveSince = peerUnresponsive && peerUnresponsiveAt < checkedAt ? now : peerUnresponsiveSince;
         peerUnresponsiveAt = peerUnresponsive ? now : peerUnresponsiveAt;
         int usualCount = Math.max(
                 SilenceCensus.getAlarmThreshold(presentPlayerCount) - 1,
-                1 + (presentPlayerCount - standbyJoinCount) / PLAYERS_PER_USUAL_DEPARTURE);
-        if (now - nodeFaultAt < Timeouts.MAX_PRESUMED_FAULT_MICROS
-                && (peerUnresponsive || missingPlayers.size() > Math.max(usualCount, returnedCount))) {
+                1 + (presentPlayerCount - standbyJoinCount) / MassLoss.PLAYERS_PER_USUAL_DEPARTURE);
+        if (peerUnresponsive || MassLoss.areJoinsBlocked(missingPlayers.size(), usualCount, returnedCount)) {
             joinsBlockedAt = now;
         }
     }

@@ -13,15 +13,14 @@ import java.util.function.BooleanSupplier;
  * <pre>
  * State       The player's connections              Awaited
  * connected   a main connection is responsive       until the gateway reports its deadline
- * silent      none is; all are probed               until every probe has timed out (2 s), or without a standby until the close
- * CLOSED      ended by the page                     2 s + 15 round trips; 7.3 s if a proxy or a client without a standby may rejoin
- * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; as CLOSED if both were reset without a fault
+ * silent      none is; all are probed               until every probe has timed out (3 s and a round trip), or without a standby until the close
+ * CLOSED      ended by the page                     7.3 s; from 4.6 s, by its round trips, if the session ended without an unload
+ * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; longer while a {@link MassLoss} lasts
  * NODE_FAULT  ended with their gateway or primary   8.2 s, or longer while joins look blocked; 4.6 s if the standby's probe times out
  * away        none of the above                     not at all; for the first 1.1 s of a question within 8.2 s of a silence
  * </pre>
  *
- * <p>A large gateway extends its clients' timeouts. While one does, LOST lasts 8.2 s beside a silent standby, and NODE_FAULT
- * at least 10.2 s.
+ * <p>A large gateway extends its clients' timeouts. While one does, NODE_FAULT lasts at least 10.2 s.
  *
  * <p>Gateways time the probes, because only they know how far they have read their sockets. The other timeouts run on the
  * {@link ShardMonitor}'s clock, end only after some client has completed a later round trip, and are extended by a presumed
@@ -92,11 +91,14 @@ public final class WaitPolicy {
 
     /** Returns whether the player has gone by their own act, so that a new primary must not count them as lost with a node. */
     public boolean hasDeparted(PlayerWait<?> wait) {
-        boolean crashed = wait.connections.isEmpty()
-                && !wait.massReset
-                && wait.cause == Cause.LOST
-                && wait.timeoutMicros < reconnectMicros;
-        return wait.hasSessionEnded() || wait.isAway() || crashed;
+        return wait.hasSessionEnded() || wait.isAway() || (wait.crashed && wait.connections.isEmpty());
+    }
+
+    /** Returns whether the shard is in an outage that began too late to explain the player's loss, so that they may have gone. */
+    public boolean wasLostBeforeOutage(PlayerWait<?> wait, long now) {
+        return monitor.isInOutage()
+                && wait.cause != Cause.NODE_FAULT
+                && monitor.clock.getElapsedMicros(wait.lostAt, now) > ShardMonitor.SEPARATE_LOSS_MICROS;
     }
 
     /** Adds a spectator's connection, for which no rule applies. */
@@ -122,6 +124,7 @@ public final class WaitPolicy {
         wait.connections.add(connection);
         wait.sessionHadStandby |= connection.standby;
         wait.cutShort = false;
+        wait.lostAt = Timeouts.NEVER;
         wait.probeDue = true;
         wait.clearEndedProbes();
         if (!connection.standby) {
@@ -160,8 +163,7 @@ public final class WaitPolicy {
         }
         wait.probeDue |= !connection.standby && !timedOut;
         wait.standbyEndedAt = connection.standby ? now : wait.standbyEndedAt;
-        wait.standbyClosedByTimeout =
-                connection.standby ? closeCause == CloseCause.TIMEOUT : wait.standbyClosedByTimeout;
+
         boolean spare = connection.standby && (wait.hasMainConnection() || wait.cause == Cause.CLOSED);
         // A client that has lost its main connection dials without awaiting the close of a silent standby.
         spare |= connection.standby && closeCause == CloseCause.TIMEOUT && wait.running;
@@ -174,10 +176,15 @@ public final class WaitPolicy {
         startTimeout(
                 wait,
                 closeCause.mayEndSession() ? Cause.CLOSED : lossCause,
-                nodeFault ? reconnectMicros : selectTimeoutMicros(wait, connection, now),
+                nodeFault ? reconnectMicros : selectTimeoutMicros(connection),
                 now);
         wait.settledQuestion = settledQuestion;
         wait.rejoinExpected |= !timedOut;
+        wait.crashed = wait.cause == Cause.LOST
+                && closeCause == CloseCause.RESET
+                && !wait.massReset
+                && hadSecondConnection(wait, now)
+                && monitor.findLastFault() < now - reconnectMicros;
         if (nodeFault) {
             monitor.recordNodeFault(now);
         } else if (!wait.hasMainConnection()) {
@@ -205,10 +212,13 @@ public final class WaitPolicy {
     public void recordLiveness(PlayerWait<?> wait, ConnectionState connection, Liveness liveness, long now) {
         if (liveness == Liveness.RESPONSIVE) {
             wait.clearEndedProbes();
+            wait.lostAt = Timeouts.NEVER;
+            monitor.massLoss.recordReturn(wait);
             recordFrame(wait, Timeouts.NEVER);
         } else if (connection.liveness == Liveness.RESPONSIVE) {
             wait.probeDue = true;
             wait.silentAt = now;
+            monitor.recordPlayerLoss(wait, now);
         }
         connection.liveness = liveness;
     }
@@ -261,13 +271,19 @@ public final class WaitPolicy {
             delayMicros = computeCheckDelay(wait, computeReconnectMicros(wait, maxPresumedMicros, now), now);
             wait.running = delayMicros > 0;
         }
+        if (!wait.running && wait.lostAt != Timeouts.NEVER) {
+            monitor.massLoss.removePlayer(wait);
+        }
         monitor.setDisconnected(wait, wait.running && wait.connections.isEmpty() && !isUnreachable(wait));
         return wait.running ? now + delayMicros : Timeouts.NEVER;
     }
 
     /** Returns for how long a question awaits one player at most, over all reconnects, unless the service has a fault. */
     public long getBudgetMicros(long cutoffMicros) {
-        return cutoffMicros + settings.maxLinkDelayMicros() + 2 * reconnectMicros;
+        // The cap keeps the budget of a room with a long max_link_delay_ms within the wall-time limit.
+        return cutoffMicros
+                + settings.maxLinkDelayMicros()
+                + Math.min(2 * reconnectMicros, Timeouts.MAX_PRESUMED_FAULT_MICROS);
     }
 
     /** Returns the time until the next check of the budget that counts from {@code since}, or 0 if it has ended. */
@@ -275,8 +291,7 @@ public final class WaitPolicy {
         long presumedMicros =
                 budgetMicros - monitor.clientTrafficClock.getElapsedMicros(Math.max(since, wait.blockedAt), now);
         long remainingMicros = budgetMicros - monitor.clock.getElapsedMicros(since, now);
-        return monitor.confirmation.checkWait(
-                limitPresumption(wait, remainingMicros, presumedMicros, maxPresumedMicros), now);
+        return confirmEnd(wait, limitPresumption(wait, remainingMicros, presumedMicros, maxPresumedMicros), now);
     }
 
     /** Like {@link #checkBudget}, for a player without any fault. */
@@ -303,7 +318,7 @@ public final class WaitPolicy {
             endAt = Math.max(endAt, cutoffAt + settings.maxLinkDelayMicros());
         } else if (wait.hasAwaitedConnection(-1) && !isUnreachable(wait)) {
             long timeoutMicros = isProbeConclusive(wait)
-                    ? Timeouts.getProbeTimeoutMicros(settings, standbyEnabled.getAsBoolean())
+                    ? settings.maxLinkDelayMicros() - Timeouts.HEDGE_DELAY_MICROS
                     : settings.maxLinkDelayMicros() + reconnectMicros;
             endAt = Math.max(endAt, wait.silentAt + timeoutMicros);
         }
@@ -324,21 +339,18 @@ public final class WaitPolicy {
         return wait.hasTimedOutEverywhere() && isProbeConclusive(wait);
     }
 
-    /** Returns the timeout that follows the end of {@code connection}. */
-    private long selectTimeoutMicros(PlayerWait<?> wait, ConnectionState connection, long now) {
+    /** Returns the timeout that follows the end of {@code connection}. A handoff to the slowest link can begin with that end. */
+    private long selectTimeoutMicros(ConnectionState connection) {
         long reloadMicros = Timeouts.RELOAD_MICROS + extensionMicros;
-        long shortMicros = Math.min(
-                2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.scriptRoundTripMicros,
-                reloadMicros);
         return switch (connection.closeCause) {
-            case SESSION_END -> shortMicros;
-            case UNLOAD -> wait.sessionHadStandby || !standbyEnabled.getAsBoolean() ? shortMicros : reloadMicros;
-            case AMBIGUOUS -> reloadMicros;
-            case RESET, MOVE ->
-                hadSecondConnection(wait, now) && monitor.findLastFault() < now - reconnectMicros
-                        ? shortMicros
-                        : reconnectMicros;
-            case TIMEOUT, TOKEN_EXPIRY -> reconnectMicros;
+            // Older clients also end their session this way before a reload.
+            case SESSION_END ->
+                Math.clamp(
+                        2 * settings.minAllowanceMicros() + RELOAD_ROUND_TRIP_COUNT * connection.scriptRoundTripMicros,
+                        Timeouts.REJOIN_MICROS + extensionMicros,
+                        reloadMicros);
+            case UNLOAD, AMBIGUOUS -> reloadMicros;
+            case RESET, MOVE, TIMEOUT, TOKEN_EXPIRY -> reconnectMicros;
         };
     }
 
@@ -354,6 +366,8 @@ public final class WaitPolicy {
                 wait.running ? wait.timeoutMicros - monitor.clock.getElapsedMicros(wait.startedAt, now) : 0;
         wait.rejoinExpected &= wait.running;
         wait.massReset &= wait.running && cause != Cause.CLOSED;
+        wait.crashed = false;
+        monitor.recordPlayerLoss(wait, now);
         wait.running = true;
         wait.cause = cause;
         wait.startedAt = now;
@@ -362,15 +376,26 @@ public final class WaitPolicy {
     }
 
     private void recordPresumedFault(PlayerWait<?> wait) {
+        if (monitor.massLoss.isMissing(wait)) {
+            wait.blockedAt = monitor.checkedAt;
+            return;
+        }
         long faultAt = Math.max(monitor.joinAlarmAt, monitor.findBlockedTime(wait));
         if (wait.running && wait.connections.isEmpty() && faultAt > wait.startedAt) {
-            wait.blockedAt = faultAt;
+            wait.blockedAt = Math.max(wait.blockedAt, faultAt);
             wait.massReset |= wait.cause == Cause.CLOSED && monitor.massResetAt > wait.startedAt;
         }
     }
 
     private long computeCheckDelay(PlayerWait<?> wait, long remainingMicros, long now) {
-        return !wait.rejoinExpected && isUnreachable(wait) ? 0 : monitor.confirmation.checkWait(remainingMicros, now);
+        return !wait.rejoinExpected && isUnreachable(wait) ? 0 : confirmEnd(wait, remainingMicros, now);
+    }
+
+    /** Returns the result of {@link PathConfirmation#checkWait}. A wait that ends without a confirmation is cut short. */
+    private long confirmEnd(PlayerWait<?> wait, long remainingMicros, long now) {
+        long delayMicros = monitor.confirmation.checkWait(remainingMicros, now);
+        wait.cutShort |= delayMicros == 0 && !monitor.confirmation.isConfirmed(remainingMicros, now);
+        return delayMicros;
     }
 
     /** Returns the rest of the running timeout, which is negative by the time since its end. */
@@ -378,15 +403,16 @@ public final class WaitPolicy {
         long rejoinMicros = Timeouts.REJOIN_MICROS + extensionMicros;
         long elapsedMicros = monitor.clock.getElapsedMicros(wait.startedAt, now);
         boolean closed = wait.cause == Cause.CLOSED;
-        long minMicros = !closed && monitor.announcedTimeouts.areExtended(now) ? computeExtendedMicros(wait, now) : 0;
-        if (!closed && isUnreachable(wait)) {
+        boolean nodeFault = wait.cause == Cause.NODE_FAULT;
+        long minMicros = nodeFault && monitor.announcedTimeouts.areExtended(now) ? computeExtendedMicros(now) : 0;
+        if (nodeFault && isUnreachable(wait)) {
             // The client of a frozen node sees no reset, and must first notice the silence.
             boolean frozen = monitor.peerUnresponsiveAt >= wait.startedAt;
             long frozenMicros = reconnectMicros + monitor.announcedTimeouts.pingExtensionMicros.getValue(now);
             return Math.max(frozen ? frozenMicros : rejoinMicros, minMicros) - elapsedMicros;
         }
         long timeoutMicros = Math.max(wait.massReset ? 2 * reconnectMicros : wait.timeoutMicros, minMicros);
-        if (closed && monitor.peerUnresponsiveAt >= wait.startedAt) {
+        if (closed && monitor.mayProxyUseUnresponsivePeer(wait.startedAt)) {
             timeoutMicros += reconnectMicros; // A proxy may pass the new page's first attempt to that node.
         }
         long presumedMicros = timeoutMicros - elapsedMicros;
@@ -394,24 +420,19 @@ public final class WaitPolicy {
             presumedMicros = timeoutMicros - monitor.clientTrafficClock.getElapsedMicros(wait.startedAt, now);
         }
         if (wait.blockedAt > wait.startedAt) {
-            long restartedMicros = monitor.joinAlarmAt > wait.startedAt ? reconnectMicros : rejoinMicros;
+            // An attempt that the fault has held is still in its backoff.
             presumedMicros =
-                    Math.max(presumedMicros, restartedMicros - monitor.clock.getElapsedMicros(wait.blockedAt, now));
+                    Math.max(presumedMicros, reconnectMicros - monitor.clock.getElapsedMicros(wait.blockedAt, now));
         }
         return limitPresumption(wait, timeoutMicros - elapsedMicros, presumedMicros, maxPresumedMicros);
     }
 
-    /** Returns the shortest timeout for a client with extended timeouts. */
-    private long computeExtendedMicros(PlayerWait<?> wait, long now) {
-        if (wait.cause == Cause.NODE_FAULT) {
-            // A large gateway that is cut off closes nothing, so its client must miss a ping.
-            return reconnectMicros
-                    + Timeouts.MAX_PING_INTERVAL_MICROS
-                    - Timeouts.MIN_PING_INTERVAL_MICROS
-                    + monitor.announcedTimeouts.soleConnectionExtensionMicros.getValue(now);
-        }
-        // The client awaits the promotion of a standby, unless it has seen that one end too.
-        return wait.standbyClosedByTimeout || !wait.connections.isEmpty() ? reconnectMicros : 0;
+    /** Returns the shortest timeout after a node fault. A large gateway that is cut off closes nothing, so its client must miss a ping. */
+    private long computeExtendedMicros(long now) {
+        return reconnectMicros
+                + Timeouts.MAX_PING_INTERVAL_MICROS
+                - Timeouts.MIN_PING_INTERVAL_MICROS
+                + monitor.announcedTimeouts.soleConnectionExtensionMicros.getValue(now);
     }
 
     /** That no client traffic arrives after every page has closed is no sign of an outage. */

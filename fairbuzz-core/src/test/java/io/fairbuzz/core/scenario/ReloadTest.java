@@ -20,12 +20,12 @@ class ReloadTest {
     }
 
     @Test
-    void closedPageIsAwaitedForTwoSecondsAndItsRoundTrips() {
+    void endedSessionIsAwaitedForOneJoinOnTheSlowestLink() {
         page.session.onPlannedClose(false);
         shard.openQuestion(1, 600);
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(1690);
+        shard.advanceMillis(4290);
         assertThat(other.ruling).isNull();
         shard.advanceMillis(150);
         assertThat(other.ruling).isNotNull();
@@ -50,7 +50,7 @@ class ReloadTest {
         shard.openQuestion(1, new QuestionSettings("1", 60_000_000, 0, null, closeAfter, List.of(), "00"));
         shard.advanceMillis(300);
         other.sendAnswer(300);
-        shard.advanceMillis(2030);
+        shard.advanceMillis(4430);
         assertThat(other.ruling).isNotNull();
     }
 

@@ -83,7 +83,7 @@ class StandbyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 3000, 2300", "700, 3000, 1700", "2000, 5000, 4300", "1500, 1500, 1800"})
+    @CsvSource({"1000, 3000, 3000", "700, 3000, 3000", "2000, 5000, 5000", "1500, 1500, 1650"})
     void playerWhoIsSilentOnBothConnectionsTimesOut(
             int minAllowanceMillis, int maxLinkDelayMillis, int expectedMillis) {
         createRoom(new RoomSettings(minAllowanceMillis * 1000L, maxLinkDelayMillis * 1000L));
@@ -105,7 +105,7 @@ class StandbyTest {
     }
 
     @Test
-    void linkThatHasSpikedIsAwaitedForItsAllowance() {
+    void silentLinkIsAwaitedForItsRecentRoundTripToo() {
         main.pongDelayMillis = 250;
         shard.advanceMillis(2500);
         main.pongDelayMillis = 0;
@@ -113,7 +113,7 @@ class StandbyTest {
         silenceBoth();
         openQuestionAndAnswer();
 
-        assertRulingAfter(2700);
+        assertRulingAfter(2950);
     }
 
     @Test
@@ -208,7 +208,7 @@ class StandbyTest {
         standby.sendAnswer(200);
         shard.joinStandby(shard.gatewayB, "player");
         shard.joinStandby(shard.gatewayB, "other");
-        shard.advanceMillis(7500);
+        shard.advanceMillis(8500);
 
         assertThat(other.ruling).isNotNull();
     }
@@ -321,7 +321,7 @@ class StandbyTest {
         main.session.onSurplusClose();
         standby.session.onSurplusClose();
 
-        assertRulingAfter(7300);
+        assertRulingAfter(8200);
     }
 
     @ParameterizedTest
@@ -349,17 +349,17 @@ class StandbyTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void unloadedPageIsAwaitedForTwoSeconds(boolean standbyFirst) {
+    void unloadedPageIsAwaitedForAReloadOnTheSlowestLink(boolean standbyFirst) {
         (standbyFirst ? standby : main).session.onPageUnloaded();
         shard.advanceMillis(5);
         (standbyFirst ? main : standby).session.onPageUnloaded();
         openQuestionAndAnswer();
 
-        assertRulingAfter(1700);
+        assertRulingAfter(7000);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 1700", "900, 7000"})
+    @CsvSource({"0, 4300", "900, 7000"})
     void closedPageIsAwaitedForItsOwnRoundTripsAlthoughAProxyAnswersControlPings(
             int roundTripMillis, int expectedMillis) {
         main.session.onClosed(true);
@@ -379,11 +379,11 @@ class StandbyTest {
         openQuestionAndAnswer();
         main.session.onPageUnloaded();
 
-        assertRulingAfter(2000);
+        assertRulingAfter(7300);
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 0, 2000", "2000, 0, 8200", "0, 1, 16400"})
+    @CsvSource({"0, 0, 8200", "2000, 0, 8200", "0, 1, 16400"})
     void resetOfBothConnectionsIsAwaitedLongerOnlyIfAFaultMayExplainIt(
             int intervalMillis, int neighborCount, int expectedMillis) {
         List<TestConnection> resetNeighbors = IntStream.range(0, neighborCount)

@@ -66,9 +66,13 @@ public final class WallTimeLimit {
         return clock.getServiceTime() >= limitAt;
     }
 
+    public long getRemainingMicros() {
+        return limitAt - clock.getServiceTime();
+    }
+
     /** Returns the time until one join, followed by the reconnect wait of a failover, could reach the limit. Negative afterward. */
     public long getMicrosUntilMargin() {
-        return limitAt - marginMicros - clock.getServiceTime();
+        return getRemainingMicros() - marginMicros;
     }
 
     /** Logs the served time if that is due. Returns the microseconds until the next record or the limit. */

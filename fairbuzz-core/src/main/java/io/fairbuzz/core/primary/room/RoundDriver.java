@@ -109,7 +109,7 @@ final class RoundDriver {
         this.clock = clock;
         this.stepTimer = stepTimer;
         this.onRuled = onRuled;
-        this.wait = new RoundWait(round, roster, environment, clock, this::requestStep);
+        this.wait = new RoundWait(round, roster, pipeline, environment, clock, this::requestStep);
         this.wallTimeLimit = new WallTimeLimit(
                 roster.roomId, roster.settings, round.getCommitted(), round.getAge(), pipeline, clock);
         this.firstPrompts = new FirstPrompts(roster.roomId, round.getDecided(), round.getAge(), pipeline);
@@ -311,9 +311,10 @@ final class RoundDriver {
     /** Ranks the accepted answers without awaiting any player. Requires that the round is not closed, and protocol version 5. */
     void closeEarly(long now) {
         // The fan-out of the prompts, which counts the awaited players, may be unfinished.
-        int missingCount = (int) roster.listMembers().stream()
-                .filter(this::isPresentAndUndecided)
-                .count();
+        int missingCount = wait.countAbsentPlayers()
+                + (int) roster.listMembers().stream()
+                        .filter(this::isPresentAndUndecided)
+                        .count();
         proposeRuling(
                 round.getDecided().getUndecidedCount() == 0
                         ? CloseEvidence.Reason.ALL_RESPONDED

@@ -1,10 +1,13 @@
 package io.fairbuzz.core.primary.room;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.AwaitedPlayers;
 import io.fairbuzz.core.log.Participant;
 import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.WaitProgress;
+import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.primary.roster.Player;
 import io.fairbuzz.core.primary.roster.Roster;
@@ -18,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The players whom one question awaits. Two limits apply on top of the {@link WaitPolicy}'s timeouts: a player who has been
@@ -41,10 +45,8 @@ final class RoundWait {
     private final long startedAt;
     /** The players who are awaited only until the cutoff, or whose budget has a timer. */
     private final Set<Player> limitedPlayers = new LinkedHashSet<>();
-    /** The undecided players whose timeout or deadline has passed. */
-    private final Set<Player> missingPlayers = new HashSet<>();
-    /** Those of them whose timeout ended although a fault was still presumed. */
-    private final Set<Player> unconfirmedPlayers = new HashSet<>();
+
+    private final MissingPlayers missingPlayers;
 
     /** The undecided players who are not awaited, but for whose return the question stays open at its start. */
     private final Set<Player> returningPlayers = new HashSet<>();
@@ -57,13 +59,19 @@ final class RoundWait {
     private long nextProgressAt = Long.MIN_VALUE;
 
     RoundWait(
-            Round round, Roster roster, ReplicaEnvironment environment, ServiceClock clock, Runnable onNobodyAwaited) {
+            Round round,
+            Roster roster,
+            CommitPipeline pipeline,
+            ReplicaEnvironment environment,
+            ServiceClock clock,
+            Runnable onNobodyAwaited) {
         this.round = round;
         this.question = round.getCommitted().getNumber();
         this.roster = roster;
         this.environment = environment;
         this.clock = clock;
         this.onNobodyAwaited = onNobodyAwaited;
+        this.missingPlayers = new MissingPlayers(roster.roomId, round.getDecided(), pipeline, environment);
         this.startedAt = clock.readClock();
         this.cutoffMicros = round.getDecided().getCollectionLimitMicros();
         updateWindowEnd();
@@ -75,12 +83,22 @@ final class RoundWait {
     }
 
     boolean isAnybodyAwaited() {
-        return awaitedCount > 0 || (!returningPlayers.isEmpty() && clock.readClock() < getReturnEndTime());
+        return awaitedCount > 0
+                || (!returningPlayers.isEmpty() && clock.readClock() < getReturnEndTime())
+                || (missingPlayers.hasUnconfirmedPlayer() && !canRuleUnconfirmed());
     }
 
     /** Counts the players who are still awaited too. */
     int countMissingPlayers() {
-        return awaitedCount + missingPlayers.size();
+        return awaitedCount + missingPlayers.getPlayerIds().size();
+    }
+
+    /** Counts the missing players who are away or have lost their seats. */
+    int countAbsentPlayers() {
+        return (int) missingPlayers.getPlayerIds().stream()
+                .map(roster::findPlayer)
+                .filter(player -> player == null || player.away)
+                .count();
     }
 
     void refreshPlayer(Player player) {
@@ -92,18 +110,15 @@ final class RoundWait {
                         ? isWithinBudget(player)
                         : wasAwaited && isAwaitedUntilCutoff(player));
         if (undecided && !awaited && (wasAwaited || !player.away)) {
-            if (missingPlayers.add(player) && wasAwaited) {
-                environment.observeTimeout(
-                        !player.away && roster.policy.isAwaited(player.wait, question)
-                                ? TimeoutCause.BUDGET
-                                : roster.policy.findTimeoutCause(player.wait));
+            TimeoutCause cause = !player.away && roster.policy.isAwaited(player.wait, question)
+                    ? TimeoutCause.BUDGET
+                    : roster.policy.findTimeoutCause(player.wait);
+            if (missingPlayers.addPlayer(player.id, player.wait.takeCutShort()) && wasAwaited) {
+                environment.observeTimeout(cause);
             }
-            if (player.wait.takeCutShort()) {
-                unconfirmedPlayers.add(player);
-            }
-        } else if ((awaited || !undecided) && !missingPlayers.isEmpty()) {
-            missingPlayers.remove(player);
-            unconfirmedPlayers.remove(player);
+        } else if (awaited
+                || (!undecided && !(player.removed && round.getDecided().isUndecided(player.id)))) {
+            missingPlayers.removePlayer(player.id);
         }
         if (undecided && !awaited && roster.policy.mayReturn(player.wait, startedAt)) {
             returningPlayers.add(player);
@@ -146,26 +161,45 @@ final class RoundWait {
         if (round.getDecided().getUndecidedCount() == 0) {
             return CloseEvidence.Reason.ALL_RESPONDED;
         }
-        if (awaitedCount > 0) {
-            return CloseEvidence.Reason.TIME_LIMIT;
+        if (awaitedCount > 0 || missingPlayers.hasUnconfirmedPlayer()) {
+            return canRuleUnconfirmed() && mayAwaitedPlayersHaveGone()
+                    ? CloseEvidence.Reason.UNCONFIRMED
+                    : CloseEvidence.Reason.TIME_LIMIT;
         }
-        if (!unconfirmedPlayers.isEmpty() && environment.getProtocolVersion() >= NodeProtocol.VERSION_5) {
-            return CloseEvidence.Reason.UNCONFIRMED;
-        }
-        return missingPlayers.stream().allMatch(player -> player.away)
+        return countAbsentPlayers() == missingPlayers.getPlayerIds().size()
                 ? CloseEvidence.Reason.PLAYERS_AWAY
                 : CloseEvidence.Reason.DEADLINE;
     }
 
     AwaitedPlayers listAwaitedPlayers(long now) {
         long maxPresumedMicros = roster.getMaxPresumedMicros();
-        return AwaitedPlayers.selectLongest(roster.listMembers().stream()
-                .filter(player -> player.awaitedQuestion == question)
+        // An outage stops every timeout.
+        long minRemainingMicros = roster.monitor.isInOutage()
+                ? requireNonNull(roster.wallTimeLimit).getRemainingMicros()
+                : 0;
+        return AwaitedPlayers.selectLongest(streamAwaitedPlayers()
                 .map(player -> new AwaitedPlayers.Entry(
                         player.id,
-                        roster.policy.estimateRemainingMicros(
-                                player.wait, roster.windowEndsAt, maxPresumedMicros, now)))
+                        Math.max(
+                                minRemainingMicros,
+                                roster.policy.estimateRemainingMicros(
+                                        player.wait, roster.windowEndsAt, maxPresumedMicros, now))))
                 .toList());
+    }
+
+    /** Before protocol version 5, only the wall-time limit can report that answers may be missing. */
+    private boolean canRuleUnconfirmed() {
+        return environment.getProtocolVersion() >= NodeProtocol.VERSION_5;
+    }
+
+    private boolean mayAwaitedPlayersHaveGone() {
+        long now = clock.readClock();
+        return awaitedCount == 0
+                || streamAwaitedPlayers().allMatch(player -> roster.policy.wasLostBeforeOutage(player.wait, now));
+    }
+
+    private Stream<Player> streamAwaitedPlayers() {
+        return roster.listMembers().stream().filter(player -> player.awaitedQuestion == question);
     }
 
     private long getReturnEndTime() {

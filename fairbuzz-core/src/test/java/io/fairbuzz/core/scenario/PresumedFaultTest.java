@@ -1,0 +1,212 @@
+package io.fairbuzz.core.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.model.CloseEvidence.Reason;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.RulingSummary;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A presumed fault lasts until its own players return. If a cap ends it, the ruling has a winner who is not verified. */
+class PresumedFaultTest {
+    ShardFixture shard;
+    TestConnection missing;
+    TestConnection other;
+
+    PresumedFaultTest() {
+        createRoom(3000);
+    }
+
+    /** Spectators stand for the players of other shards, of whom this one knows nothing. */
+    @ParameterizedTest
+    @CsvSource({"6, 6, 8500, PLAYERS_AWAY", "7, 6, 43600, UNCONFIRMED", "7, 5, 8500, PLAYERS_AWAY"})
+    void nodeReportsAMassLossOfWhichTheShardHasOnePlayer(
+            int otherCount, int protocolVersion, int maxMillis, Reason expected) {
+        shard.protocolVersion = protocolVersion;
+        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, otherCount + 1);
+        openQuestionAndAnswer();
+        missing.session.onClosed(false);
+        spectators.stream().skip(1).forEach(spectator -> spectator.session.onClosed(false));
+
+        assertRulingAfter(maxMillis - 500, maxMillis, expected);
+    }
+
+    @Test
+    void standbysOfOtherPlayersDoNotEndTheWaitForBlockedOnes() {
+        IntStream.range(0, 7).forEach(index -> shard.joinPlayer(shard.gatewayA, "blocked" + index));
+        IntStream.range(0, 20).forEach(index -> shard.joinPlayer(shard.gatewayB, "joined" + index));
+        openQuestionAndAnswer();
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(2000);
+        IntStream.range(0, 20).forEach(index -> shard.joinStandby(shard.gatewayB, "joined" + index));
+
+        assertRulingAfter(40_000, 42_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void capThatEndsSoonAfterTheOpeningLeavesTheWinnerUnverified() {
+        shard.joinPlayer(shard.gatewayA, "blocked");
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(30_000);
+        openQuestionAndAnswer();
+
+        assertRulingAfter(10_000, 18_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void capLeavesNoWinnerWhileANodeCannotReadUnconfirmed() {
+        shard.protocolVersion = 4;
+        openQuestionAndAnswer();
+        missing.session.onClosed(false);
+        shard.advanceMillis(2100);
+        other.session.onClosed(true);
+        shard.advanceMillis(62_000);
+
+        assertThat(getSummary().closeReason()).isEqualTo(Reason.TIME_LIMIT);
+    }
+
+    @Test
+    void playerWhoFellSilentBeforeTheLastClientsLeavesAWinner() {
+        TestConnection last = shard.joinPlayer(shard.gatewayB, "last");
+        openQuestionAndAnswer();
+        last.sendAnswer(400);
+        for (TestConnection connection : List.of(missing, other, last)) {
+            connection.silent = true;
+            shard.advanceMillis(1500);
+        }
+        shard.advanceMillis(20_000);
+        assertThat(other.progress.getLast().remainingMicros()).isBetween(50_000_000L, 60_000_000L);
+
+        assertRulingAfter(38_000, 39_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void joinsWithoutARoundTripLeaveAWinner() {
+        openQuestionAndAnswer();
+        other.session.onClosed(true);
+        missing.silent = true;
+        for (int index = 0; index < 100 && shard.getJudgedRuling(1) == null; index++) {
+            var replacement = new TestConnection(shard);
+            replacement.silent = true;
+            replacement.session =
+                    shard.gatewayA.core.joinPlayer(replacement, ShardFixture.ROOM, "missing", "session-1");
+            shard.advanceMillis(5);
+            missing.session.onClosed(false);
+            missing = replacement;
+            shard.advanceMillis(495);
+        }
+
+        assertWinOfOther(Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void budgetOfTheLongestLinkDelayEndsBeforeTheWallTimeLimit() {
+        createRoom(30_000);
+        openQuestionAndAnswer();
+        for (int index = 0; index < 8; index++) {
+            shard.joinPlayer(shard.gatewayA, "missing");
+            shard.advanceMillis(10_000);
+        }
+
+        assertWinOfOther(Reason.DEADLINE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 12800", "30000, 4600"})
+    void onlyARecentlyUnresponsiveNodeExtendsTheWaitForAClosedPage(int unresponsiveMillis, int expectedMillis) {
+        shard.peerUnresponsive = true;
+        shard.advanceMillis(unresponsiveMillis);
+        openQuestionAndAnswer();
+        missing.session.onPlannedClose(false);
+
+        assertRulingAfter(expectedMillis - 50, expectedMillis + 200, Reason.PLAYERS_AWAY);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void timeoutOutlastsThePrimaryAndTheSeat(boolean restarts, boolean releasesSeat) {
+        shard.maxSeatCount = releasesSeat ? 4 : Integer.MAX_VALUE;
+        TestConnection slow = shard.joinPlayer(shard.gatewayB, "slow");
+        openQuestionAndAnswer();
+        missing.session.onPlannedClose(false);
+        slow.session.onClosed(false);
+        shard.advanceMillis(6000);
+        if (restarts) {
+            shard.restartFromSnapshot();
+        } else {
+            shard.failOver();
+        }
+        shard.advanceMillis(500);
+        shard.joinPlayer(shard.gatewayB, "slow").session.onPass(1, shard.now, shard.now);
+        shard.advanceMillis(500);
+
+        assertWinOfOther(Reason.PLAYERS_AWAY);
+        assertThat(shard.getJudgedRuling(1).header().evidence().missingCount()).isOne();
+    }
+
+    @Test
+    void winnerStaysUnverifiedIfAFailoverFollowsTheCap() {
+        shard.joinPlayer(shard.gatewayA, "blocked");
+        TestConnection slow = shard.joinPlayer(shard.gatewayB, "slow");
+        shard.gatewayA.paused = true;
+        shard.advanceMillis(40_000);
+        openQuestionAndAnswer();
+        slow.session.onClosed(false);
+        shard.advanceMillis(6000);
+        shard.failOver();
+        shard.advanceMillis(500);
+        shard.joinPlayer(shard.gatewayB, "slow").session.onPass(1, shard.now, shard.now);
+        shard.advanceMillis(500);
+
+        assertWinOfOther(Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void closeByTheHostCountsThePlayersWhoHaveTimedOut() {
+        TestConnection slow = shard.joinPlayer(shard.gatewayB, "slow");
+        openQuestionAndAnswer();
+        missing.session.onPlannedClose(false);
+        slow.session.onClosed(false);
+        shard.advanceMillis(6000);
+        shard.submitRequest(new HostRequest.CloseQuestion(ShardFixture.ROOM, 1));
+        shard.advanceMillis(200);
+
+        assertThat(shard.getJudgedRuling(1).header().evidence().missingCount()).isEqualTo(2);
+    }
+
+    private void createRoom(int maxLinkDelayMillis) {
+        shard = new ShardFixture(new RoomSettings(1_000_000, maxLinkDelayMillis * 1000L));
+        missing = shard.joinPlayer(shard.gatewayA, "missing");
+        other = shard.joinPlayer(shard.gatewayB, "other");
+    }
+
+    private void openQuestionAndAnswer() {
+        shard.advanceMillis(5000);
+        shard.openQuestion(1, 600);
+        shard.advanceMillis(300);
+        other.sendAnswer(300);
+        shard.advanceMillis(100);
+    }
+
+    private void assertRulingAfter(int minMillis, int maxMillis, Reason expected) {
+        shard.advanceMillis(minMillis);
+        assertThat(shard.getJudgedRuling(1)).isNull();
+        shard.advanceMillis(maxMillis - minMillis);
+        assertWinOfOther(expected);
+    }
+
+    private void assertWinOfOther(Reason expected) {
+        assertThat(getSummary().closeReason()).isEqualTo(expected);
+        assertThat(getSummary().winner()).isEqualTo("other");
+        assertThat(getSummary().winnerVerified()).isEqualTo(expected != Reason.UNCONFIRMED);
+    }
+
+    private RulingSummary getSummary() {
+        return shard.getJudgedRuling(1).header().summary();
+    }
+}

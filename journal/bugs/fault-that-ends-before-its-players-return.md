@@ -1,0 +1,18 @@
+# A fault that ended before its players had returned
+
+**Found by** model testers and a model review. Each case gave a slower, verified winner.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A proxy with half of the players hangs for 30 s | The node closes the silent connections after 8 s, which ends the alarm | The node reports a *mass loss*, and each primary awaits its own share of those players until they return |
+| A proxy restarts, and the question's shard has one of its players | Each shard counted only its own resets | The same report |
+| A node dies, and 20 players' joins hang while 40 others dial new standbys | Any join counted as a return | Joins explain at most 7 missing players |
+| The 40 s of a presumed fault end during a question that opened later | The presumption ended by a second, shard-wide cap, which marked nobody | Only each player's own cap remains, so the ruling is `unconfirmed` |
+| The cap ends while a node runs 0.4.0, which cannot read `unconfirmed` | The ruling fell through to `players_away` | The question lasts until the time limit, as with 0.4.0 |
+
+The sweep found two more. A join could move a player's last blocked time *back* to the last alarm, so that the join itself used up their budget.
+And 4.6 s after a fault's end are too short for an attempt that is in TCP's backoff; the player now gets a reconnect allowance.
+
+**Tests.** `PresumedFaultTest`, the events `STALL_OF_HALF`, `RESET_OF_HALF` and `STALL_OF_THREE_PERCENT` of `EligibilitySweepTest` (114 of 114 failed before), and two mutations.
+
+**Cost.** The report is a new field of protocol version 6. If 8 or more players of one node really vanish together, their rooms wait up to 44 s, and end `unconfirmed`.

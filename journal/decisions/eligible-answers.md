@@ -1,0 +1,24 @@
+# Making the rule for an eligible answer true
+
+## Problem
+
+[The waiting policy](waiting-policy.md) cut the p99 wait from 11.5 s to 1.9 s, but testers then made a slower player win in ten ways. Random seeds had missed them: a simulated link never changed its speed
+at a reset, and no fault held both the old and the new connections of many players. A sweep of the rule itself lost the win in 417 of 3,354 cases.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The timeout after a reset | The reconnect allowance, 8.2 s | The recent round trip, because a handoff can start with the reset. 4.6 s, because an outage can precede the slow join. 7.3 s for two resets, which needed one more rule and was shorter than before if a dead standby remained |
+| The timeout of a silence | `max_link_delay_ms` and the link's recent round trip | A full second for the round trip, which would put the p99 of `cuvette_62k` at about 3.6 s. An outage of 3 s that also ends on a slower link is a silence of over 3 s, which is the player's own |
+| Who knows that a fault has hit many | The node, which counts its losses across shards | The shard, which may have one of those players |
+| Who knows that it has ended | Each primary, from the return of its own players | The node, which does not see them join elsewhere |
+| The smallest such fault | 8 players, and 2% of the node | The alarm's 2 players. Two people who leave a pub together would hold their room for 44 s, and unverify its winner |
+| When the last clients are lost | `unconfirmed` if the awaited players were lost earlier, and otherwise no winner | Always a ranking. A stall of all proxies for 70 s would then name a slower player |
+
+A node's clocks were not replaced. A stop for a node that delays joins still has no limit but the question's, and then leaves no winner.
+
+## What no rule can decide
+
+A stall of 2 to 7 players that also holds their new connections sends the same bytes as their departure. They are awaited for about 17 s, and a longer stall can lose a win.
+For the same reason, a small game cannot be held to 12 s when two players vanish together.
