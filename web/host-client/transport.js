@@ -7,6 +7,11 @@ const MAX_BACKOFF_MS = 1000;
 const MAX_TIMEOUT_MS = 86_400_000;
 /** `fetch` opens a connection for each concurrent request. Long polls are exempt, so that they block nothing. */
 const MAX_CONCURRENT_REQUEST_COUNT = 256;
+/** The writes that a node holds while a ruling is withheld. */
+const HELD_WRITE =
+  /^(POST \/v1\/questions|DELETE \/v1\/(rooms|shows)\/[^/]+|(POST|PUT) \/v1\/(rooms|shows)\/[^/]+\/(close|questions\/\d+(\/release)?))$/;
+/** After this time, such a write is treated as a long poll, and returns its permit. */
+const MAX_HELD_WRITE_PERMIT_MS = 250;
 /** Status 0 stands for no response. 408, 502 and 504 come from a proxy. */
 export const RETRYABLE_STATUSES = [0, 408, 429, 502, 503, 504];
 
@@ -34,6 +39,9 @@ export class RetryingTransport {
   #attemptTimeoutMs;
   #fetch;
   #semaphore = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT);
+  #heldWriteSemaphore = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT, MAX_HELD_WRITE_PERMIT_MS);
+  /** Thousands of held writes can time out again and again, and must not delay another room's first attempt. */
+  #heldRetrySemaphore = new Semaphore(MAX_CONCURRENT_REQUEST_COUNT, MAX_HELD_WRITE_PERMIT_MS);
 
   /** @param {HostClientOptions} options */
   constructor({ urls, apiKey, timeoutMs = 30_000, attemptTimeoutMs = 4000, fetch = globalThis.fetch }) {
@@ -87,8 +95,12 @@ export class RetryingTransport {
       }
       return result;
     };
+    const [firstSemaphore, retrySemaphore] = HELD_WRITE.test(`${method} ${path}`)
+      ? [this.#heldWriteSemaphore, this.#heldRetrySemaphore]
+      : [this.#semaphore, this.#semaphore];
     for (let attemptCount = 1; ; attemptCount++) {
-      const result = await (waitMs > 0 ? sendAttempt() : this.#semaphore.runWithPermit(sendAttempt));
+      const semaphore = attemptCount === 1 ? firstSemaphore : retrySemaphore;
+      const result = await (waitMs > 0 ? sendAttempt() : semaphore.runWithPermit(sendAttempt));
       if (!('error' in result)) {
         if (this.#urls.includes(url)) this.url = url;
         return result;

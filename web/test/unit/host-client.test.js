@@ -323,6 +323,30 @@ test('queues requests beyond 256, and sends the queued ones to the node that wor
   assert.deepEqual([nodes[0].requests.length, nodes[1].requests.length], [256, 600]);
 });
 
+test('closes that await a release block no call for another room', async () => {
+  const controller = new AbortController();
+  let closeCount = 0;
+  /** @type {typeof fetch} */
+  const sendRequest = async (url, { signal } = {}) => {
+    if (!`${url}`.includes('/close')) return Response.json({ fencing_token: '1-0' });
+    closeCount++;
+    return new Promise((_, reject) => signal?.addEventListener('abort', () => reject(signal.reason)));
+  };
+  const timeouts = { attemptTimeoutMs: 60_000, timeoutMs: 60_000 };
+  const host = createHost([{ url: 'http://node.test' }], { fetch: sendRequest, ...timeouts });
+  let settledCount = 0;
+  const closes = Array.from({ length: 600 }, (_, index) =>
+    host.closeRoom(`r${index}`, { signal: controller.signal }).catch(() => settledCount++),
+  );
+  while (closeCount < 256) await new Promise((resolve) => setTimeout(resolve, 1));
+
+  await Promise.all([host.getRoom('other'), host.openQuestion('other', 1, { prompt: 'Go' })]);
+
+  assert.equal(settledCount, 0);
+  controller.abort();
+  await Promise.all(closes);
+});
+
 test('long polls that time out together are retried as reads, 256 at once', async () => {
   let [readCount, maxReadCount] = [0, 0];
   /** @type {typeof fetch} */

@@ -2,6 +2,7 @@ package io.fairbuzz.client.host;
 
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +14,32 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared as a record.
 record HostCall(HttpMethod method, String target, byte[] body, int waitMs, boolean isHedged) {
-    /** Writes share pipelined connections. A read can be slow or large, so it has a connection to itself. */
+    /** The writes that the server holds while a ruling is withheld. */
+    private static final Pattern HELD_WRITE = Pattern.compile("(?:DELETE /v1/(?:rooms|shows)/[^/?]+"
+            + "|POST /v1/(?:questions|(?:rooms|shows)/[^/?]+/(?:close|questions/[^/?]+/release)))(?:\\?.*)?");
+
+    private static final Pattern OPENING_TARGET =
+            Pattern.compile("/v1/(?:rooms|shows)/[^/?]+/questions/[^/?]+(?:\\?.*)?");
+
+    /** Calls of different kinds never share a connection. */
+    enum Kind {
+        /** A long poll, or a write that can wait for a withheld ruling. */
+        WAITING,
+        /** Can wait too, but comes in bursts of thousands, and so is pipelined. One behind a waiting one is hedged. */
+        OPENING,
+        OTHER
+    }
+
+    Kind getKind() {
+        if (waitMs > 0 || HELD_WRITE.matcher(method + " " + target).matches()) {
+            return Kind.WAITING;
+        }
+        return method.equals(HttpMethod.PUT) && OPENING_TARGET.matcher(target).matches() ? Kind.OPENING : Kind.OTHER;
+    }
+
+    /** Writes that do not wait share pipelined connections. A read can be slow or large, so it has a connection to itself. */
     boolean isPipelined() {
-        return !method.equals(HttpMethod.GET);
+        return !method.equals(HttpMethod.GET) && getKind() != Kind.WAITING;
     }
 
     /** Returns this call with a new key, which gives all its attempts one outcome. */

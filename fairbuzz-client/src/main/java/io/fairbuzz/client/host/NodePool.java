@@ -13,7 +13,9 @@ import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,9 +28,7 @@ final class NodePool {
 
     private static final long FAILURE_PENALTY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final List<NodeConnection> callConnections = new ArrayList<>();
-    /** Separate, because long polls occupy their connections for as long as questions are open. */
-    private final List<NodeConnection> longPollConnections = new ArrayList<>();
+    private final Map<HostCall.Kind, List<NodeConnection>> connectionsByKind = new EnumMap<>(HostCall.Kind.class);
 
     private final EventLoop eventLoop;
     private final URI url;
@@ -60,10 +60,10 @@ final class NodePool {
     }
 
     CompletableFuture<HostResponse> sendCall(HostCall call, boolean isPipelined) {
-        boolean isLongPoll = call.waitMs() > 0;
-        int maxConnectionCount = isLongPoll ? MAX_LONG_POLL_COUNT : MAX_CONNECTION_COUNT;
-        NodeConnection connection =
-                acquireConnection(isLongPoll ? longPollConnections : callConnections, maxConnectionCount, isPipelined);
+        HostCall.Kind kind = call.getKind();
+        int maxConnectionCount = kind == HostCall.Kind.WAITING ? MAX_LONG_POLL_COUNT : MAX_CONNECTION_COUNT;
+        NodeConnection connection = acquireConnection(
+                connectionsByKind.computeIfAbsent(kind, unused -> new ArrayList<>()), maxConnectionCount, isPipelined);
         if (connection == null) {
             return CompletableFuture.failedFuture(
                     new IOException("all " + maxConnectionCount + " connections to " + url + " are busy"));

@@ -192,6 +192,28 @@ class HostClientTest {
         assertThat(results).allMatch(CompletableFuture::join);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "PUT,/v1/rooms/held/questions/2,POST,/v1/rooms/other/questions/1/close",
+        "POST,/v1/rooms/held/close?idempotency_key=k,POST,/v1/rooms/other/close",
+        "DELETE,/v1/rooms/held,PUT,/v1/rooms/other/questions/1",
+        "POST,/v1/questions?held,POST,/v1/questions"
+    })
+    void writeThatAwaitsAReleaseBlocksNoOtherRoom(String heldMethod, String heldTarget, String method, String target)
+            throws Exception {
+        client = createClientWithoutHedging(startNodes(1, exchange -> {
+                    if (!exchange.getRequestURI().toString().contains("held")) {
+                        sendJson(exchange, 200, Map.of());
+                    }
+                })
+                .withTimeouts(LONG_TIMEOUT, LONG_TIMEOUT));
+
+        var held = client.sendWithRetry(heldMethod, heldTarget, null);
+
+        assertThat(client.sendWithRetry(method, target, null).get().status()).isEqualTo(200);
+        assertThat(held).isNotDone();
+    }
+
     @Test
     void awaitsARulingAndJoinsItsPages() throws Exception {
         List<RankingEntry> entries = List.of(
