@@ -17,6 +17,7 @@ import io.fairbuzz.protocol.host.HostLimits;
 import io.fairbuzz.protocol.host.RoomPage;
 import io.fairbuzz.protocol.host.RoomState;
 import io.fairbuzz.protocol.host.RoomSummary;
+import io.fairbuzz.server.api.calls.FencedWrites;
 import io.fairbuzz.server.api.calls.ShardCalls;
 import io.fairbuzz.server.api.http.ApiException;
 import io.fairbuzz.server.api.http.ApiRequest;
@@ -85,7 +86,7 @@ final class RoomRoutes {
 
     private CompletableFuture<FullHttpResponse> createRoom(ApiRequest request) {
         RequestDecoder.NewRoom room = RequestDecoder.decodeRoom(request.body(), defaultRetentionSeconds);
-        String key = room.idempotencyKey();
+        String key = FencedWrites.findCreationKey(request, room.idempotencyKey());
         String namespace = request.getKey().namespace();
         RoomMetadata metadata = room.metadata().withCreationTime(System.currentTimeMillis());
         RoomCreator creator = new RoomCreator(

@@ -49,6 +49,19 @@ class RoomCreationTest {
     }
 
     @Test
+    void queryParameterIsAnIdempotencyKeyToo() throws Exception {
+        try (ApiServer server = new ApiServer()) {
+            server.shard = request -> CompletableFuture.completedFuture(answerAsRecoveredShard(request));
+
+            var first = server.call("POST", "/v1/rooms?idempotency_key=k", "{}");
+            var retry = server.call("POST", "/v1/rooms?idempotency_key=k", "{}");
+
+            assertThat(roomIds).hasSize(1);
+            assertThat(retry.body()).isEqualTo(first.body());
+        }
+    }
+
+    @Test
     void keyOfASurvivingRoomOutlastsTheRecoveryOfTheFirstShard() {
         assertThat(repeatClaimAfterRecovery(true).roomId()).isEqualTo(ROOM_ID);
     }

@@ -11,6 +11,7 @@ import io.fairbuzz.server.api.http.Responses;
 import io.fairbuzz.server.api.json.RequestDecoder;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +62,8 @@ public record FencedWrites(Supplier<CompletableFuture<FencingToken>> tokenSource
     /** Must be called on the thread of the request's handler. */
     public <T> CompletableFuture<T> submitWrite(ApiRequest request, Write<T> write) {
         FencingToken token = parseToken(request.findQueryParameter(PARAMETER));
-        String key = selectKey(request.findQueryParameter(KEY_PARAMETER));
+        String key = Objects.requireNonNullElseGet(
+                findClientKey(request), () -> UUID.randomUUID().toString());
         if (token == null) {
             return submitWithNewToken(
                     newToken -> write.sendWrite(newToken, key), Cancellation.getCurrent(), System.nanoTime());
@@ -88,11 +90,17 @@ public record FencedWrites(Supplier<CompletableFuture<FencingToken>> tokenSource
                         .orElseGet(() -> submitWithNewToken(write, cancellation, startNanos)));
     }
 
-    private static String selectKey(@Nullable String clientKey) {
+    /** Returns the key of a creation: its field {@code bodyKey}, or else the query parameter that other writes have. */
+    public static @Nullable String findCreationKey(ApiRequest request, @Nullable String bodyKey) {
+        return bodyKey == null ? findClientKey(request) : bodyKey;
+    }
+
+    private static @Nullable String findClientKey(ApiRequest request) {
+        String clientKey = request.findQueryParameter(KEY_PARAMETER);
         if (clientKey != null && !HostLimits.isValidName(clientKey)) {
             throw ApiException.createFieldError(KEY_PARAMETER, RequestDecoder.NAME_REQUIREMENT, clientKey);
         }
-        return clientKey == null ? UUID.randomUUID().toString() : clientKey;
+        return clientKey;
     }
 
     private static @Nullable FencingToken parseToken(@Nullable String text) {

@@ -10,6 +10,7 @@ import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.ShowDefinition;
 import io.fairbuzz.server.api.calls.FanOutCalls;
+import io.fairbuzz.server.api.calls.FencedWrites;
 import io.fairbuzz.server.api.calls.ShardCalls;
 import io.fairbuzz.server.api.http.ApiRequest;
 import io.fairbuzz.server.api.rooms.EndpointSelector;
@@ -68,9 +69,8 @@ public final class ShowCreator {
                 () -> completedFuture(createShowId(namespace)),
                 showId -> new HostRequest.CreateShow(createDefinition(showId, show), metadata));
         String newId = createShowId(namespace);
-        String key = show.idempotencyKey() == null
-                ? null
-                : KEY_PREFIX + request.qualifyIdempotencyKey(show.idempotencyKey());
+        String clientKey = FencedWrites.findCreationKey(request, show.idempotencyKey());
+        String key = clientKey == null ? null : KEY_PREFIX + request.qualifyIdempotencyKey(clientKey);
         return requireRooms(show.roomIds(), key)
                 .thenCompose(_ -> key == null
                         ? completedFuture(newId)
