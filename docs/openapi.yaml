@@ -1302,7 +1302,7 @@ components:
         retention_s: {type: integer, minimum: 10, maximum: 315360000,
           description: "Closes the room after this long with a primary but no seat or change, and deletes it this long after it was closed. Default: storage.retention_s."}
         idempotency_key: {type: string, minLength: 1, maxLength: 128,
-          description: "Requests with equal keys create one room, and must have equal bodies."}
+          description: "Requests with equal keys create one room, and must have equal bodies. Defaults to the query parameter of this name."}
         expected_players: {type: integer, minimum: 1, maximum: 1000000,
           description: "An estimate of the room's size, which helps to balance the nodes. It limits nothing."}
         primary_zone: {type: string, minLength: 1, maxLength: 128,
@@ -1472,7 +1472,7 @@ components:
         predicted_delay_ms: {type: integer}
         unexplained_delay_ms: {type: integer}
         may_follow_reveal: {type: boolean, description: "Another room of the bulk opening may have revealed the correct choices first."}
-        prompt_delay_ms: {type: integer, description: "The longest possible time from the room's first prompt to the start of round_trip_us."}
+        prompt_delay_ms: {type: integer, description: "The longest possible time from the first prompt of the room, show or withholding bulk opening to the start of round_trip_us."}
         allowance_ms: {type: integer}
         pause_ms: {type: integer}
         reconnected: {type: boolean}
@@ -1677,7 +1677,7 @@ components:
         other_rooms:
           description: >-
             Some of the rooms in which another batch or an earlier attempt opens this question. This request does not open them.
-            An answer that may follow one of their rulings is no verified win.
+            An answer that may follow one of their rulings is no verified win, and prompt_delay_ms counts from their first prompt.
           type: array
           maxItems: 1000
           items: {$ref: "#/components/schemas/QuestionId"}
@@ -1839,7 +1839,7 @@ components:
         name: {type: string, minLength: 1, maxLength: 128}
         retention_s: {type: integer, minimum: 10, maximum: 315360000, description: As for a room.}
         idempotency_key: {type: string, minLength: 1, maxLength: 128,
-          description: "Requests with equal keys create one show, and must have equal bodies."}
+          description: "Requests with equal keys create one show, and must have equal bodies. Defaults to the query parameter of this name."}
     CreatedShow:
       type: object
       required: [show_id]

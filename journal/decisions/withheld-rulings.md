@@ -32,6 +32,7 @@ Each room counts from its own opening. No room waits for another.
 | An answer's flag, which depends on the next correct answer | Cleared for a read-only key |
 | The choices of other players in an open question | Null for a read-only key |
 | A backup: an open question's body, and its hash, against which four choices can be tested | Omitted from every backup |
+| The feed position of a `late_winner` event, which only a correct answer causes | Appended at the release |
 | A backup: withheld rulings | A read-only key gets 503 for a page with such data, and `backup` repeats the read |
 
 Releasing at the next opening or at the close was rejected. A backend that closes each room when its ruling arrives would leak the final
@@ -45,13 +46,23 @@ A read-only request reads first, and then asks whether the ruling is withheld. T
 A late prompt, a retry or a slow batch gives a player time after another room's reveal. An answer is safe if it reached its gateway before the
 earliest release of any room. That needs a common time without synchronized clocks:
 
-1. The API node asks each shard how soon its rooms can reveal: in one window, or sooner if an earlier attempt has opened one. It counts each
-   reply from the sending of its request, and takes the minimum.
+1. The API node *surveys* the shards: each states how soon its rooms can reveal. That is in one window, or sooner if another request has opened one.
+   A primary replies only after a commit, because its successor may have opened a room. The node counts each reply from the sending of its request, and takes the minimum.
 2. Each reply has a reading of the primary's clock. The node converts the minimum into a lower bound on that clock.
 3. The primary logs the time that remains at the proposal. A later primary adds it to the clock readings that precede every opening.
 
-Every delay makes the bound earlier. An unknown bound verifies nobody. The round before the opening costs one round trip, and at most 200 ms
-if a shard is slow. It is not part of any wait for a ruling, and an opening without correct choices skips it.
+Every delay makes the bound earlier. An unknown bound verifies nobody. A survey costs one commit in each shard. It is not part of any wait for a
+ruling, and an opening that withholds nothing skips it.
+
+The bound is one window after the first prompt in any room, so the logged time also says how late this room opened. The primary adds that *head start*
+to each answer's prompt delay, as in a show. It is logged with the answer, so earlier records keep their effect.
+
+| Situation | Options | Chosen |
+|---|---|---|
+| A shard is silent | Open the others after 200 ms and assume a first attempt, which verified a leaked answer in a retry, and gave a head start at every failover. Or wait | Wait up to 2.5 s, which covers a failover, and repeat a slow survey so that its duration is no head start. After that, assume a reveal |
+| Some rooms await a release | Let their shard wait, which delayed a third of a show for one room. Or open the others | Each room waits alone. The node splits the request, so an earlier release's primary needs no new reply |
+| All rooms await a release | Predict the release in the survey, which counts its drift margin as a head start. Or survey again | Survey again after each wait, until one room has opened |
+| A small head start | Ignore up to 200 ms, as for a stalled prompt. Or count all of it | Count all. A verified win promises 50 ms, and ignoring 200 ms would make that 250 ms |
 
 | To link batches and retries | Finding |
 |---|---|
@@ -59,7 +70,8 @@ if a shard is slow. It is not part of any wait for a ruling, and an opening with
 | A registry in one shard, by the body's hash | Needs no client change. But it adds a shard that every opening depends on, and a repeated prompt looks like a retry |
 | **The request names rooms that other requests open** (`other_rooms`) | Chosen. The rooms' own state is the registry. A retry of the whole request needs no field |
 
-Each node also remembers the rooms that it failed to open, which covers the retries of a 0.4.0 client.
+Each node also remembers the rooms that it failed to open, which covers the retries of a 0.4.0 client. A request that names a later question
+of a room that did open is no retry.
 
 ## Missed at first
 
@@ -88,11 +100,12 @@ declared its latencies invalid. It found no broken promise. No run without withh
 - Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
   They equal two uses of one question, whose secrecy is the host's.
 - So is a retry whose earlier rooms were all lost in a recovery.
-- If a shard of `other_rooms` does not reply within 1 s, the wins are not verified.
-- If no shard with an earlier room replies within 200 ms, a retry of the whole request does not learn of that room. This needs a second fault, and
-  looks like a first attempt beside a failover. Assuming the worst would unverify 4,000 rooms whenever one shard is slow.
+- If a shard with a named room does not reply within 2.5 s, the other rooms open then, and their wins are not verified.
+- If a shard's primary changes between the survey and the opening, a few milliseconds later, that shard's answers have `may_follow_reveal`.
+- A room that is free opens at once. If all others still await a release, they open late, and their wins are not verified.
 
 ## Tests
 
 `WithheldRulingTest` covers the primary in virtual time. `WithheldRulingIT` covers the routes, a killed primary and three kinds of retry on real processes.
-The [seeded simulation](checking-shows.md) plays bulk openings and releases under faults.
+The [seeded simulation](checking-shows.md) plays bulk openings and releases under faults. It checks that a verified win survives every room's first prompt,
+and that no answer has a reveal or a delay without cause. `RevealBoundTest` and `BulkOpeningRoutesTest` cover the API node, which the simulation only imitates.

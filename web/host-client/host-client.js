@@ -730,7 +730,7 @@ export class HostClient {
  */
 function createBulkOpening(rooms, { body, publish, other_rooms }, openedRooms) {
   const otherRooms = [...other_rooms, ...sampleRooms(openedRooms)];
-  const withholds = publish ? publish === 'after_window' : Boolean(body.correct_choices?.length);
+  const withholds = publish ? publish !== 'immediately' : Boolean(body.correct_choices?.length);
   return { rooms, body, publish, other_rooms: withholds && otherRooms.length > 0 ? otherRooms : undefined };
 }
 

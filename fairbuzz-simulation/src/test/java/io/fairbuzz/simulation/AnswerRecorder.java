@@ -50,7 +50,8 @@ final class AnswerRecorder {
     private long abandonedAt;
 
     private PlayerOutcome hostOutcome;
-    private AnswerEvidence evidence;
+    AnswerEvidence evidence;
+    boolean mayFollowReveal;
 
     AnswerRecorder(QuestionRecorder question, PlayerRecorder player, Intent intent) {
         this.question = question;
@@ -144,6 +145,7 @@ final class AnswerRecorder {
         for (JudgedAnswer judged : Arrays.asList(state.judged(), state.lateAnswer())) {
             if (judged != null) {
                 evidence = judged.evidence();
+                mayFollowReveal = judged.mayFollowReveal();
                 if (judged.refusal() != RefusalReason.LATE) {
                     checkEstimates();
                 }

@@ -16,10 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
- * One host opens each question in 2 to 4 rooms, whose rulings are withheld for the answer window or until their release. It takes the steps of the
- * node that serves a bulk opening, and sometimes sends a room's opening late, as a retry would.
+ * One host opens each question in 2 to 4 rooms, whose rulings are withheld for the answer window or until their release. For each room, it takes the steps of
+ * the node that serves a request which links all others. It sometimes starts them late, as a retry would.
  */
 final class BulkOpenings implements Game {
     private final Simulator simulator;
@@ -29,6 +30,7 @@ final class BulkOpenings implements Game {
     private final List<SimulatedRoom> rooms = new ArrayList<>();
     private final Map<QuestionId, Long> openingCommitTimes = new HashMap<>();
     private final Map<QuestionId, Long> releaseCommitTimes = new HashMap<>();
+    private final Map<QuestionRecorder, Long> surveyTimes = new HashMap<>();
     private final Set<QuestionId> sentReleases = new HashSet<>();
     private int questionCount;
     private boolean finished;
@@ -67,6 +69,15 @@ final class BulkOpenings implements Game {
                 if (record.outcome.winnerVerified()) {
                     revealMonitor.checkVerifiedWinner(question, record.outcome.winner());
                 }
+                List<QuestionRecorder> linked = rooms.stream()
+                        .map(other -> other.recorder().getQuestion(question.number))
+                        .toList();
+                new HeadStartChecker(
+                                question,
+                                linked,
+                                other -> openingCommitTimes.get(identifyQuestion(other)),
+                                surveyTimes::get)
+                        .checkBothDirections();
                 boolean withheld = record.ruledAt < releaseCommitTimes.get(identifyQuestion(question));
                 simulator.addToCounter("ruling.withheld", withheld ? 1 : 0);
             }
@@ -103,47 +114,58 @@ final class BulkOpenings implements Game {
 
     private void prepareNextQuestion() {
         boolean last = injector.areFaultsOver() && rooms.stream().allMatch(SimulatedRoom::arePlayersResponsive);
-        int number = ++questionCount;
+        questionCount++;
         QuestionSettings settings = simulator.drawElement(rooms).host().drawSettings();
         Runnable onFinished = last ? () -> finished = true : this::scheduleNextQuestion;
         if (simulator.drawBoolean(0.3)) {
             playUntilRelease(settings.withWithholding(Withholding.UNTIL_RELEASE), onFinished);
             return;
         }
-        Map<SimulatedRoom, RemoteReading> readings = new HashMap<>();
-        Map<SimulatedRoom, Long> clockIds = new HashMap<>();
-        long[] earliestAt = {Long.MAX_VALUE};
+        Callbacks.runConcurrently(rooms, (room, onRuled) -> openQuestion(room, settings, onRuled), onFinished);
+    }
+
+    /** Computes the reveal time for an opening in {@code target}. */
+    private void surveyRooms(SimulatedRoom target, QuestionSettings settings, Consumer<RevealTime> onReveal) {
+        long sentAt = clock.getTimeMicros();
+        List<HostReply.OpeningsPrepared> replies = new ArrayList<>();
+        Map<SimulatedRoom, LongFunction<RevealTime>> converters = new HashMap<>();
         Callbacks.runConcurrently(
                 rooms,
                 (room, onPrepared) -> {
-                    long sentAt = clock.getTimeMicros();
-                    var questions = List.of(new QuestionId(room.recorder().id, number));
-                    sendAfterReleases(room, new HostRequest.PrepareOpenings(questions, settings), reply -> {
-                        var prepared = (HostReply.OpeningsPrepared) reply;
-                        earliestAt[0] = Math.min(
-                                earliestAt[0], new RemoteReading(sentAt, 0).getMinReading(prepared.secretMicros()));
-                        readings.put(room, new RemoteReading(prepared.reading(), clock.getTimeMicros()));
-                        clockIds.put(room, prepared.clockId());
+                    var questions = List.of(new QuestionId(room.recorder().id, questionCount));
+                    prepareOpenings(room, new HostRequest.PrepareOpenings(questions, settings, questions), prepared -> {
+                        var reading = new RemoteReading(prepared.reading(), clock.getTimeMicros());
+                        converters.put(room, time -> new RevealTime(prepared.clockId(), reading.getMinReading(time)));
+                        replies.add(prepared);
                         onPrepared.run();
                     });
                 },
-                () -> Callbacks.runConcurrently(
-                        rooms,
-                        (room, onRuled) -> {
-                            var reveal = new RevealTime(
-                                    clockIds.get(room), readings.get(room).getMinReading(earliestAt[0]));
-                            simulator.scheduleAfter(
-                                    simulator.drawBoolean(0.2) && !last ? simulator.drawMicros(0, 3000) : 0,
-                                    () -> openQuestion(room, settings, reveal, onRuled));
-                        },
-                        onFinished));
+                () -> onReveal.accept(converters
+                        .get(target)
+                        .apply(new RemoteReading(sentAt, 0)
+                                .getMinReading(replies.stream()
+                                        .mapToLong(HostReply.OpeningsPrepared::secretMicros)
+                                        .min()
+                                        .orElseThrow()))));
+    }
+
+    private void prepareOpenings(
+            SimulatedRoom room, HostRequest.PrepareOpenings request, Consumer<HostReply.OpeningsPrepared> onReply) {
+        room.host().sendRequest(request, reply -> {
+            if (reply instanceof HostReply.OpeningsPrepared prepared) {
+                onReply.accept(prepared);
+            } else {
+                Check.LIVENESS.require(reply instanceof HostReply.WithheldRulings, () -> request + " got " + reply);
+                prepareOpenings(room, request.retainQuestions(_ -> false), onReply);
+            }
+        });
     }
 
     /** Releases the rulings after the last room has one. */
     private void playUntilRelease(QuestionSettings settings, Runnable onReleased) {
         Callbacks.runConcurrently(
                 rooms,
-                (room, onRuled) -> openQuestion(room, settings, null, onRuled),
+                (room, onRuled) -> openQuestion(room, settings, onRuled),
                 () -> simulator.scheduleAfter(
                         simulator.drawMicros(0, 6000),
                         () -> Callbacks.runConcurrently(rooms, this::releaseRuling, onReleased)));
@@ -156,24 +178,28 @@ final class BulkOpenings implements Game {
                 .sendRequest(new HostRequest.ReleaseRuling(room.recorder().id, questionCount), _ -> onReleased.run());
     }
 
-    private void openQuestion(SimulatedRoom room, QuestionSettings settings, RevealTime reveal, Runnable onRuled) {
-        QuestionRecorder question = room.recorder().addQuestion(settings);
-        var request = new HostRequest.OpenQuestions(List.of(identifyQuestion(question)), settings, Map.of(), reveal);
-        sendAfterReleases(room, request, reply -> {
-            HostReply result = ((HostReply.Replies) reply).replies().getFirst();
-            Check.LIVENESS.require(result instanceof HostReply.Created, () -> request + " got " + reply);
-            room.host().followQuestion(question, onRuled);
-        });
+    private void openQuestion(SimulatedRoom room, QuestionSettings settings, Runnable onRuled) {
+        simulator.scheduleAfter(
+                simulator.drawBoolean(0.2) ? simulator.drawMicros(0, 3000) : 0,
+                () -> sendAfterRelease(room, room.recorder().addQuestion(settings), onRuled));
     }
 
-    private void sendAfterReleases(SimulatedRoom room, HostRequest request, Consumer<HostReply> onReply) {
-        room.host().sendRequest(request, reply -> {
-            if (reply instanceof HostReply.WithheldRulings) {
-                simulator.incrementCounter("host.awaited_release");
-                simulator.scheduleAfter(simulator.drawMicros(1, 200), () -> sendAfterReleases(room, request, onReply));
-            } else {
-                onReply.accept(reply);
-            }
+    private void sendAfterRelease(SimulatedRoom room, QuestionRecorder question, Runnable onRuled) {
+        surveyTimes.put(question, simulator.getTime());
+        surveyRooms(room, question.settings, reveal -> {
+            var request = new HostRequest.OpenQuestions(
+                    List.of(identifyQuestion(question)), question.settings, Map.of(), reveal);
+            room.host().sendRequest(request, reply -> {
+                if (reply instanceof HostReply.WithheldRulings) {
+                    simulator.incrementCounter("host.awaited_release");
+                    simulator.scheduleAfter(
+                            simulator.drawMicros(1, 200), () -> sendAfterRelease(room, question, onRuled));
+                    return;
+                }
+                HostReply result = ((HostReply.Replies) reply).replies().getFirst();
+                Check.LIVENESS.require(result instanceof HostReply.Created, () -> request + " got " + reply);
+                room.host().followQuestion(question, onRuled);
+            });
         });
     }
 }

@@ -30,6 +30,10 @@ enum Check {
     /** A show is ruled only after every room has committed its seal. */
     NO_ROOM_IS_LEFT_OUT,
     VERIFIED_WIN_PRECEDES_EVERY_REVEAL,
+    /** A verified winner of a bulk opening wins even if they read the first prompt of any room. */
+    VERIFIED_WIN_COUNTS_EVERY_PROMPT,
+    /** Without a fault, an answer's evidence has no reveal and no delay that its bulk opening did not have. */
+    NO_ROOM_LOSES_BY_ANOTHER,
     LIVENESS,
     NO_EXCEPTION;
 

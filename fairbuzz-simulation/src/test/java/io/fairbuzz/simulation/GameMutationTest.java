@@ -52,6 +52,18 @@ class GameMutationTest {
                 "!judged.mayFollowReveal()",
                 "true",
                 "VERIFIED_WIN_PRECEDES_EVERY_REVEAL"),
+        IGNORE_THE_PROMPT_OF_ANOTHER_ROOM(
+                Game.Kind.BULK_OPENINGS,
+                "timing/HeadStart.java",
+                "return micros + micros / MARGIN_DIVISOR;",
+                "return 0;",
+                "VERIFIED_WIN_COUNTS_EVERY_PROMPT"),
+        ASSUME_THAT_AN_OPEN_ROOM_HAS_REVEALED(
+                Game.Kind.BULK_OPENINGS,
+                "primary/command/RulingReleaser.java",
+                "|| proposedEarliest == null",
+                "|| true",
+                "NO_ROOM_LOSES_BY_ANOTHER"),
         RELEASE_A_SHOW_AT_ITS_RULING(
                 Game.Kind.SHOW, "log/ShowParts.java", "verdict.released() && ", "", "NOTHING_LEAKS"),
         DELIVER_BEFORE_THE_COMMIT_OF_THE_ROOT(

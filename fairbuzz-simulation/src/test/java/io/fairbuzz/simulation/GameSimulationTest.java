@@ -20,6 +20,7 @@ class GameSimulationTest {
                 "ruling.withheld",
                 "host.awaited_release",
                 "host.release",
+                "bulk.undisturbed_answer",
                 "history.HONEST_WINNERS_VERIFIED");
     }
 

@@ -48,7 +48,7 @@ final class BulkOpener {
             List<OpenedQuestion> otherRooms = Stream.concat(sampledRooms.stream(), sampleRooms(openedRooms).stream())
                     .distinct()
                     .toList();
-            boolean withholds = publish == null ? body.correctChoices() != null : publish == Publication.AFTER_WINDOW;
+            boolean withholds = publish == null ? body.correctChoices() != null : publish != Publication.IMMEDIATELY;
             return new BulkOpenRequest(rooms, body, publish, withholds && !otherRooms.isEmpty() ? otherRooms : null);
         }
     }

@@ -433,7 +433,7 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    /** When the primary's clock {@code clockId} showed {@code reading}, none of the rooms could reveal within {@code secretMicros}. */
+    /** None of the rooms could reveal within {@code secretMicros} of the request's arrival. The primary's clock {@code clockId} then reached {@code reading}. */
     record OpeningsPrepared(long clockId, long reading, long secretMicros) implements HostReply {
         @Override
         public void write(BinaryWriter writer) {

@@ -27,6 +27,7 @@ import io.fairbuzz.core.standings.ScoredQuestion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,16 +251,40 @@ public sealed interface HostRequest extends Encodable {
         }
     }
 
-    /** Precedes {@link OpenQuestions} with a reveal time. Answered with {@link HostReply.OpeningsPrepared}. */
-    record PrepareOpenings(List<QuestionId> questions, QuestionSettings settings) implements HostRequest {
+    /**
+     * Precedes {@link OpenQuestions} with a reveal time. Answered with {@link HostReply.OpeningsPrepared}, or with the
+     * {@link HostReply.WithheldRulings} that some of {@code questions} wait for.
+     *
+     * @param linkedQuestions those of {@code questions} that count as the same question whatever their body
+     */
+    record PrepareOpenings(List<QuestionId> questions, QuestionSettings settings, List<QuestionId> linkedQuestions)
+            implements HostRequest {
+        public PrepareOpenings(List<QuestionId> questions, QuestionSettings settings) {
+            this(questions, settings, List.of());
+        }
+
+        public PrepareOpenings retainQuestions(Predicate<QuestionId> filter) {
+            return new PrepareOpenings(
+                    questions.stream().filter(filter).toList(),
+                    settings,
+                    linkedQuestions.stream().filter(filter).toList());
+        }
+
         @Override
         public int getProtocolVersion() {
-            return Math.max(settings.getProtocolVersion(), NodeProtocol.VERSION_5);
+            return linkedQuestions.isEmpty()
+                    ? Math.max(NodeProtocol.VERSION_5, settings.getProtocolVersion())
+                    : NodeProtocol.VERSION_6;
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(150).writeList(questions).writeValue(settings);
+            writer.writeByte(linkedQuestions.isEmpty() ? 150 : 153)
+                    .writeList(questions)
+                    .writeValue(settings);
+            if (!linkedQuestions.isEmpty()) {
+                writer.writeList(linkedQuestions);
+            }
         }
     }
 
@@ -908,6 +933,11 @@ public sealed interface HostRequest extends Encodable {
             case 150 -> new PrepareOpenings(reader.readList(QuestionId::read), QuestionSettings.read(reader));
             case 151 -> new GetWithheldRulings(reader.readOptional(QuestionId::read), reader.readInt());
             case 152 -> OpenQuestions.read(reader, true).withReveal(RevealTime.read(reader));
+            case 153 ->
+                new PrepareOpenings(
+                        reader.readList(QuestionId::read),
+                        QuestionSettings.read(reader),
+                        reader.readList(QuestionId::read));
             case 160 -> new ReleaseRuling(reader.readString(), reader.readInt());
             case 161 -> new CreateShow(ShowDefinition.read(reader), RoomMetadata.read(reader));
             case 162 -> new GetShow(reader.readString());

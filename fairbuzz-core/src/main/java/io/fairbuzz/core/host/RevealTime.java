@@ -3,6 +3,7 @@ package io.fairbuzz.core.host;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.Withholding;
 
 /** No room of a bulk opening reveals the correct choices before the primary's clock {@code clockId} shows {@code earliestAt}. */
@@ -12,6 +13,12 @@ public record RevealTime(long clockId, long earliestAt) implements Encodable {
         return proposerClockId == clockId && earliestAt > proposedAt
                 ? new Withholding(earliestAt - proposedAt)
                 : Withholding.NO_SECRET_TIME;
+    }
+
+    /** Returns {@code settings} with the secret time of {@link #toWithholding}. A release by the host stays one. */
+    public QuestionSettings applyTo(QuestionSettings settings, long proposerClockId, long proposedAt) {
+        long secretMicros = toWithholding(proposerClockId, proposedAt).secretMicros();
+        return settings.withWithholding(new Withholding(secretMicros, settings.awaitsRelease(), null));
     }
 
     static RevealTime read(BinaryReader reader) {

@@ -473,6 +473,8 @@ public final class RoomCommands {
         long tick = archive.getRooms().readRetentionTick();
         List<RoomExpiry> dueExpiries = archive.getRooms().listExpiries(EXPIRIES_PER_ENTRY).stream()
                 .filter(expiry -> expiry.dueTick() <= tick)
+                // Like a host's close, an expiry waits for the end of the answer window.
+                .filter(expiry -> !state.getWithheldRulings().awaitsWindow(expiry.roomId()))
                 .toList();
         for (RoomExpiry expiry : dueExpiries) {
             primary.commitRecord(new LogRecord.ExpireRoom(expiry), expired -> {

@@ -5,6 +5,7 @@ import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RestoreProgress;
 import io.fairbuzz.core.archive.RoomHeader;
+import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.model.Attribution;
 import io.fairbuzz.core.model.RoomIds;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +100,8 @@ final class Feed {
                     roomId,
                     question,
                     archive.listJudgements(roomId, question).size());
+        }
+        if (deferred || (released && defersLateWinners(roomId, question))) {
             appendItems(
                     FeedItem.Type.LATE_WINNER,
                     roomId,
@@ -106,6 +109,12 @@ final class Feed {
                     archive.getLateWinners().listWinners(roomId, question).size());
         }
         return released;
+    }
+
+    /** Only a correct answer is a late winner, and a read-only key can count the positions of the events that it is not shown. */
+    private boolean defersLateWinners(String roomId, int question) {
+        RulingHeader header = archive.findRuling(roomId, question);
+        return header != null && header.evidence().sinceVersion6();
     }
 
     private void appendItems(FeedItem.Type type, String roomId, int question, int count) {
@@ -129,6 +138,11 @@ final class Feed {
     void appendItem(FeedItem item, @Nullable String actor) {
         if (withheldRulings.awaitsRelease(item.roomId(), item.question())) {
             withheldRulings.countDeferredEvent();
+            return;
+        }
+        if (item.type() == FeedItem.Type.LATE_WINNER
+                && withheldRulings.findQuestion(item.roomId()) == item.question()
+                && defersLateWinners(item.roomId(), item.question())) {
             return;
         }
         // The show's root reports all other events of a hidden partition.

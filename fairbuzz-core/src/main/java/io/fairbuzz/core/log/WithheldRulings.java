@@ -58,6 +58,11 @@ public final class WithheldRulings {
         return awaitedReleasesByRoom.containsKey(roomId) && findQuestion(roomId) == question;
     }
 
+    /** Returns whether the room has a listed question that the end of its answer window releases. */
+    public boolean awaitsWindow(String roomId) {
+        return findQuestion(roomId) > 0 && !awaitedReleasesByRoom.containsKey(roomId);
+    }
+
     /** Returns whether the room has a listed question whose release needs a request of the host. */
     public boolean awaitsHost(String roomId) {
         Withholding withholding = awaitedReleasesByRoom.get(roomId);

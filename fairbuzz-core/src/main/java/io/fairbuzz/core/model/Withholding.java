@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Marks a question whose ruling only hosts get before its release.
  *
- * @param secretMicros for how long after the proposal of this opening no room reveals the correct choices
+ * @param secretMicros in a bulk opening, a lower bound on the time from the proposal of this opening until one answer window
+ *     after the first prompt in any room, or 0 if that is unknown. No window's end reveals the correct choices sooner
  * @param untilRelease false if the release follows the answer window, and true if the host or the show causes it
  * @param show null unless the question belongs to a show
  */
@@ -20,7 +21,7 @@ public record Withholding(
     /** Exceeds every duration, and can be added to a clock reading. */
     private static final long UNLIMITED_MICROS = Long.MAX_VALUE / 4;
 
-    /** For an ordinary room's question that the host releases. */
+    /** For a question of one ordinary room that the host releases. */
     public static final Withholding UNTIL_RELEASE = new Withholding(UNLIMITED_MICROS, true, null);
 
     /** Withholds until the answer window has passed. */
@@ -32,18 +33,32 @@ public record Withholding(
         return new Withholding(UNLIMITED_MICROS, true, link);
     }
 
+    public boolean isBulkOpening() {
+        return secretMicros != UNLIMITED_MICROS;
+    }
+
     static Withholding read(BinaryReader reader) {
-        return reader.skipExtensionMarker()
-                ? new Withholding(UNLIMITED_MICROS, true, reader.readOptional(ShowLink::read))
-                : new Withholding(reader.readLong());
+        if (!reader.skipExtensionMarker()) {
+            return new Withholding(reader.readLong());
+        }
+        return switch (reader.readByte()) {
+            case 0 -> UNTIL_RELEASE;
+            case 1 -> createForShow(ShowLink.read(reader));
+            case 2 -> new Withholding(reader.readLong(), true, null);
+            default -> throw reader.createTagError(Withholding.class);
+        };
     }
 
     @Override
     public void write(BinaryWriter writer) {
-        if (untilRelease) {
-            writer.writeExtensionMarker().writeOptional(show);
-        } else {
+        if (!untilRelease) {
             writer.writeNumber(secretMicros);
+        } else if (show != null) {
+            writer.writeExtensionMarker().writeByte(1).writeValue(show);
+        } else if (isBulkOpening()) {
+            writer.writeExtensionMarker().writeByte(2).writeNumber(secretMicros);
+        } else {
+            writer.writeExtensionMarker().writeByte(0);
         }
     }
 }

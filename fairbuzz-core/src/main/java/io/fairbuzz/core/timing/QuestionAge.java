@@ -68,6 +68,11 @@ public record QuestionAge(
         return promptDelays.getRoomDelayMicros(openedEarliest);
     }
 
+    /** Returns the longest time from {@code proposedEarliest} to the point from which a prompt delay counts. */
+    public long getFanOutDelayMicros(long proposedEarliest) {
+        return Math.max(openedLatest - proposedEarliest, getRoomDelayMicros());
+    }
+
     public boolean hasBothBounds() {
         return openedEarliest != null && measured;
     }

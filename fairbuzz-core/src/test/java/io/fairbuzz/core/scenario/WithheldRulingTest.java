@@ -5,12 +5,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.FeedItem;
+import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.host.RevealTime;
 import io.fairbuzz.core.model.QuestionSettings;
+import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.stream.SessionIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -132,17 +136,89 @@ class WithheldRulingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, false", "295, false", "400, true"})
-    void answerThatMayFollowARevealIsNoVerifiedWin(long secretMillis, boolean expectedVerified) {
+    @CsvSource({"0, true", "295, true", "400, false"})
+    void answerThatMayFollowARevealIsNoVerifiedWin(long secretMillis, boolean expectedMayFollow) {
         playQuestion(secretMillis);
 
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("ana");
-        assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isEqualTo(expectedVerified);
-        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isEqualTo(!expectedVerified);
+        assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isFalse();
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isEqualTo(expectedMayFollow);
 
         shard.judgeQuestion("ana");
         assertThat(shard.getJudgedRuling(1).outcome().getWinnerId()).isEqualTo("ben");
         assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isFalse();
+    }
+
+    /** The margin is 300 ms, its tolerance 50 ms, and the margins for drift take 40 ms of the secret time. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "330, true", "360, false", "5000, false"})
+    void winIsVerifiedOnlyIfItsMarginCoversTheHeadStartOfOtherRooms(long headStartMillis, boolean expectedVerified) {
+        playQuestion(WINDOW_MILLIS - 40 - headStartMillis);
+
+        assertThat(shard.getJudgedRuling(1).outcome().winnerVerified()).isEqualTo(expectedVerified);
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isFalse();
+        assertThat(shard.getAnswer(1, "ana").judged().evidence().getFlags()).isEmpty();
+    }
+
+    @Test
+    void primaryWithoutACommitVouchesForNoSecret() {
+        shard.commitsHeld = true;
+        var reply = shard.submitRequest(new HostRequest.PrepareOpenings(List.of(FIRST), settings));
+        shard.advanceMillis(1000);
+        assertThat(reply).isNotDone();
+
+        shard.stopLeading();
+        assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.UNAVAILABLE));
+    }
+
+    @Test
+    void preparationRecognizesAReformattedRetryAndTrustsALink() {
+        playQuestion(WINDOW_MILLIS);
+        advanceTo(WINDOW_MILLIS + 5);
+        var reformatted =
+                new QuestionSettings(" 1", WINDOW_MILLIS * 1000, 0, List.of("secret"), null, List.of(), BODY_HASH);
+        var translated = new QuestionSettings("2", WINDOW_MILLIS * 1000, 0, List.of("geheim"), null, List.of(), "00");
+        var linked = shard.submitRequest(new HostRequest.PrepareOpenings(List.of(FIRST), translated, List.of(FIRST)));
+
+        assertThat(prepareOpening(reformatted).secretMicros()).isZero();
+        assertThat(((HostReply.OpeningsPrepared) linked.join()).secretMicros()).isZero();
+        assertThat(prepareOpening(translated).secretMicros()).isEqualTo(WINDOW_MILLIS * 1000);
+    }
+
+    @Test
+    void retentionWaitsForTheRelease() {
+        String roomId = "expiring";
+        settings = new QuestionSettings("1", 60_000_000, 0, List.of("secret"), null, List.of(), BODY_HASH);
+        shard.submitRequest(new HostRequest.CreateRoom(roomId, new RoomSettings(1, 2), new RoomMetadata(null, 2)));
+        shard.advanceMillis(100);
+        openedAt = shard.now;
+        shard.submitRequest(new HostRequest.OpenQuestions(
+                List.of(new QuestionId(roomId, 1)), settings, Map.of(), new RevealTime(0, 0)));
+
+        advanceTo(59_995);
+        assertThat(shard.runQuery(new HostRequest.GetRoom(roomId)))
+                .isInstanceOfSatisfying(
+                        HostReply.RoomState.class,
+                        room -> assertThat(room.closed()).isFalse());
+
+        advanceTo(120_000);
+        assertThat(shard.runQuery(new HostRequest.GetRoom(roomId)))
+                .isEqualTo(new HostReply.Failure(HostReply.Reason.ROOM_DELETED));
+    }
+
+    @Test
+    void participantReconnectsWithAnExpiredTokenUntilTheRelease() {
+        long expiresAt = shard.now + 2_000_000;
+        playQuestion(WINDOW_MILLIS);
+        advanceTo(3000);
+        TestConnection participant = joinWithExpiry("ana", expiresAt);
+        TestConnection stranger = joinWithExpiry("stranger", expiresAt);
+
+        advanceTo(WINDOW_MILLIS + 100);
+
+        assertThat(participant.frames).endsWith("ruling 1 winner=ana RANKED", "close TOKEN_RENEWAL_REQUIRED");
+        assertThat(stranger.frames).containsExactly("close TOKEN_EXPIRED");
+        assertThat(joinWithExpiry("ana", expiresAt).frames).containsExactly("close TOKEN_EXPIRED");
     }
 
     @Test
@@ -231,7 +307,7 @@ class WithheldRulingTest {
         playQuestion(8000);
 
         advanceTo(3000);
-        assertThat(prepareOpening(settings).secretMicros()).isBetween(4_990_000L, 5_000_000L);
+        assertThat(prepareOpening(settings).secretMicros()).isBetween(4_990_000L, 5_040_000L);
         assertThat(prepareOpening(settings.withoutCorrectChoices()).secretMicros())
                 .isEqualTo(WINDOW_MILLIS * 1000);
 
@@ -299,9 +375,11 @@ class WithheldRulingTest {
         advanceTo(WINDOW_MILLIS - 5);
         assertThat(shard.getJudgedRuling(1).lateWinners()).hasSize(1);
         assertThat(shard.lateWinnerCount).isZero();
+        assertThat(listFeedTypes()).containsExactly(FeedItem.Type.RULING);
 
         advanceTo(WINDOW_MILLIS + 5);
         assertThat(shard.lateWinnerCount).isOne();
+        assertThat(listFeedTypes()).containsExactly(FeedItem.Type.RULING, FeedItem.Type.LATE_WINNER);
     }
 
     @Test
@@ -353,6 +431,19 @@ class WithheldRulingTest {
 
     private List<QuestionId> listWithheld() {
         return ((HostReply.WithheldRulings) shard.runQuery(new HostRequest.GetWithheldRulings(null, 0))).questions();
+    }
+
+    private List<FeedItem.Type> listFeedTypes() {
+        return ((HostReply.FeedPage) shard.runQuery(new HostRequest.GetFeed(0, 10, 0, false)))
+                .events().stream().map(event -> event.item().type()).toList();
+    }
+
+    private TestConnection joinWithExpiry(String playerId, long expiresAt) {
+        var connection = new TestConnection(shard);
+        connection.session = shard.gatewayB.core.joinRoom(
+                connection, SessionIdentity.ofPlayer(ROOM, playerId, "session-1"), expiresAt);
+        shard.advanceMillis(50);
+        return connection;
     }
 
     private String exportText() {

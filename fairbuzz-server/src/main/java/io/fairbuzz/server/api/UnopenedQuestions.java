@@ -1,9 +1,13 @@
 package io.fairbuzz.server.api;
 
 import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.protocol.host.BulkOpenResult;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Collectors;
 
 /**
  * The questions that a bulk opening on this node has failed to open although other rooms opened, each with that opening's
@@ -11,23 +15,50 @@ import java.util.SequencedMap;
  */
 final class UnopenedQuestions {
     private static final int MAX_QUESTION_COUNT = 20_000;
+    private static final int MAX_SAMPLE_COUNT = 8;
 
     private record Key(QuestionId id, String bodyHash) {}
 
-    /** Oldest first. */
-    private final SequencedMap<Key, Long> revealTimes = new LinkedHashMap<>();
+    /** {@code openedSample} has some of the questions that did open. */
+    private record Attempt(long earliestRevealAt, List<QuestionId> openedSample) {}
 
-    synchronized void addQuestions(List<QuestionId> questions, String bodyHash, long earliestRevealAt) {
-        questions.forEach(id -> revealTimes.merge(new Key(id, bodyHash), earliestRevealAt, Math::min));
-        while (revealTimes.size() > MAX_QUESTION_COUNT) {
-            revealTimes.pollFirstEntry();
+    /** Oldest first. */
+    private final SequencedMap<Key, Attempt> attempts = new LinkedHashMap<>();
+
+    /** A retry names the rooms whose result is unknown, so only the rooms that are known to be open can be missing from it. */
+    synchronized void recordResults(List<BulkOpenResult> results, String bodyHash, long earliestRevealAt) {
+        Map<Boolean, List<QuestionId>> questionsByOpened = results.stream()
+                .collect(Collectors.partitioningBy(
+                        result -> result.code() == null,
+                        Collectors.mapping(
+                                result -> new QuestionId(result.roomId(), result.question()), Collectors.toList())));
+        List<QuestionId> opened = Objects.requireNonNull(questionsByOpened.get(true));
+        if (opened.isEmpty()) {
+            return;
+        }
+        Attempt attempt = new Attempt(
+                earliestRevealAt, opened.stream().limit(MAX_SAMPLE_COUNT).toList());
+        for (QuestionId id : Objects.requireNonNull(questionsByOpened.get(false))) {
+            attempts.putLast(new Key(id, bodyHash), attempt);
+        }
+        while (attempts.size() > MAX_QUESTION_COUNT) {
+            attempts.pollFirstEntry();
         }
     }
 
-    /** Returns {@link Long#MAX_VALUE} if none of {@code questions} is known. */
+    /**
+     * Returns {@link Long#MAX_VALUE} unless a request that names {@code questions} is the retry of a known attempt. One that names
+     * a later question of a room which that attempt opened is none: it has an equal body, and a room that skipped the first.
+     */
     synchronized long findEarliestReveal(List<QuestionId> questions, String bodyHash) {
+        Map<String, Integer> questionsByRoom =
+                questions.stream().collect(Collectors.toMap(QuestionId::roomId, QuestionId::question, Math::min));
         return questions.stream()
-                .mapToLong(id -> revealTimes.getOrDefault(new Key(id, bodyHash), Long.MAX_VALUE))
+                .map(id -> attempts.get(new Key(id, bodyHash)))
+                .filter(Objects::nonNull)
+                .filter(attempt -> attempt.openedSample().stream()
+                        .noneMatch(id -> questionsByRoom.getOrDefault(id.roomId(), 0) > id.question()))
+                .mapToLong(Attempt::earliestRevealAt)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

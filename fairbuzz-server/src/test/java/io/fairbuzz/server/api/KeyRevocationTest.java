@@ -3,6 +3,9 @@ package io.fairbuzz.server.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.ClientSecurityConfig;
 import io.fairbuzz.server.auth.KeyFile;
@@ -13,6 +16,8 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +44,37 @@ class KeyRevocationTest {
             }
             socket.getOutputStream().write("{\"prompt\":1}".getBytes(UTF_8));
             assertThat(reader.readLine()).contains("401");
+            assertThat(server.shardRequests).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesAWriteWhoseKeyWasRemovedWhileItAwaitedARelease(@TempDir Path directory) throws Exception {
+        Path keysFile = directory.resolve("keys.json");
+        try (ApiServer server = startServer(keysFile).admitEveryWrite();
+                ClientSecurity security = server.security;
+                Socket socket = server.openSocket()) {
+            server.cluster.raiseProtocolVersion();
+            var release = new CompletableFuture<HostReply>();
+            var withheld = new HostReply.WithheldRulings(List.of(new QuestionId(ApiServer.ROOM_ID, 1)));
+            server.shard = request -> request instanceof HostRequest.GetWithheldRulings
+                    ? release
+                    : CompletableFuture.completedFuture(release.isDone() ? new HostReply.Created(false) : withheld);
+            String apiKey = server.keys.apiKeys().getFirst();
+            String head =
+                    "POST " + ApiServer.ROOM_PATH + "/close HTTP/1.1\r\nAuthorization: Bearer " + apiKey + "\r\n\r\n";
+            socket.getOutputStream().write(head.getBytes(UTF_8));
+            assertThat(server.shardRequests.take()).isInstanceOf(HostRequest.CloseRoom.class);
+            assertThat(server.shardRequests.take()).isInstanceOf(HostRequest.GetWithheldRulings.class);
+
+            KeyFile.generate().write(keysFile);
+            while (security.findApiKey(apiKey) != null) {
+                Thread.sleep(20);
+            }
+            release.complete(new HostReply.WithheldRulings(List.of()));
+
+            assertThat(new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine())
+                    .contains("401");
             assertThat(server.shardRequests).isEmpty();
         }
     }

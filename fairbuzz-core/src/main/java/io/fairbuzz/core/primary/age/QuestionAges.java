@@ -144,13 +144,15 @@ public final class QuestionAges {
             QuestionAge age = agesByRoom.remove(ruling.roomId());
             if (age != null
                     && state.findWithheldRuling(ruling.roomId()) > 0
-                    && !state.getWithheldRulings().awaitsRelease(ruling.roomId(), ruling.question())) {
+                    && !state.getWithheldRulings().belongsToShow(ruling.roomId())) {
                 withheldAgesByRoom.put(ruling.roomId(), age);
             }
         } else if (record instanceof LogRecord.RuleShow rule) {
             agesByRoom.remove(rule.ruling().summary().roomId());
         } else if (record instanceof LogRecord.ReleaseRuling release) {
             withheldAgesByRoom.remove(release.roomId());
+        } else if (record instanceof LogRecord.DeleteRoom delete) {
+            withheldAgesByRoom.remove(delete.roomId());
         } else if (record instanceof LogRecord.MarkHistoryLoss) {
             agesByRoom.clear();
         }

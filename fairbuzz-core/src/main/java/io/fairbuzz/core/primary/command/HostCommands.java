@@ -114,10 +114,6 @@ public final class HostCommands {
             reply.accept(blocking);
             return;
         }
-        if (request instanceof HostRequest.PrepareOpenings prepare) {
-            reply.accept(releaser.prepareOpenings(prepare));
-            return;
-        }
         if (pendingReplies.size() >= MAX_PENDING_REQUESTS || pipeline.isOverloaded()) {
             reply.accept(new HostReply.Failure(HostReply.Reason.OVERLOADED));
             return;
@@ -128,6 +124,10 @@ public final class HostCommands {
                 result -> requireNonNull(pendingReplies.remove(requestId)).accept(result);
         if (request instanceof HostRequest.CallPart call) {
             showDispatcher.serveRequest(call, completion);
+            return;
+        }
+        if (request instanceof HostRequest.PrepareOpenings prepare) {
+            releaser.prepareOpenings(prepare, completion);
             return;
         }
         if (request instanceof HostRequest.GetStandings read) {
@@ -278,9 +278,8 @@ public final class HostCommands {
         }
         ages.proposeReadings(pipeline);
         long proposedAt = clock.readClock(); // Replicas add the delays from this time to the readings.
-        QuestionSettings settings = reveal == null
-                ? request.settings()
-                : request.settings().withWithholding(reveal.toWithholding(clockId, proposedAt));
+        QuestionSettings settings =
+                reveal == null ? request.settings() : reveal.applyTo(request.settings(), clockId, proposedAt);
         proposeCommand(
                 roomCommands.omitIfDeleted(request.roomId(), createOpeningRecord(request, settings)),
                 reply,
@@ -293,7 +292,7 @@ public final class HostCommands {
                         return explainRejection(room, request);
                     }
                     rooms.startRound(room, proposedAt);
-                    if (reveal != null) {
+                    if (reveal != null && !settings.awaitsRelease()) {
                         releaser.scheduleRelease(
                                 room.getId(), request.question(), clock.readClock() + settings.answerWindowMicros());
                     }

@@ -1,5 +1,6 @@
 package io.fairbuzz.core.primary.command;
 
+import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.QuestionId;
@@ -13,10 +14,12 @@ import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.primary.room.PrimaryRoom;
 import io.fairbuzz.core.primary.room.RoomTable;
+import io.fairbuzz.core.timing.HeadStart;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.TimerQueue;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,14 +79,17 @@ final class RulingReleaser {
         if (state.getWithheldRulings().getQuestionsByRoom().isEmpty()) {
             return null;
         }
-        List<QuestionId> targets = switch (command) {
-            case HostRequest.OpenQuestion open -> List.of(new QuestionId(open.roomId(), open.question()));
-            case HostRequest.OpenQuestions open -> open.questions();
-            case HostRequest.PrepareOpenings prepare -> prepare.questions();
-            case HostRequest.CloseRoom close -> List.of(createNextQuestionId(close.roomId()));
-            case HostRequest.DeleteRoom delete -> List.of(createNextQuestionId(delete.roomId()));
-            default -> List.of();
-        };
+        return findBlockingRulings(
+                switch (command) {
+                    case HostRequest.OpenQuestion open -> List.of(new QuestionId(open.roomId(), open.question()));
+                    case HostRequest.OpenQuestions open -> open.questions();
+                    case HostRequest.CloseRoom close -> List.of(createNextQuestionId(close.roomId()));
+                    case HostRequest.DeleteRoom delete -> List.of(createNextQuestionId(delete.roomId()));
+                    default -> List.of();
+                });
+    }
+
+    private HostReply.@Nullable WithheldRulings findBlockingRulings(List<QuestionId> targets) {
         List<QuestionId> blocking = targets.stream()
                 .filter(target -> target.question() > 1)
                 .map(target -> new QuestionId(target.roomId(), target.question() - 1))
@@ -111,44 +117,72 @@ final class RulingReleaser {
         }
     }
 
-    /** Needs no commit: a room that this primary has not seen open has its whole window ahead. */
-    HostReply prepareOpenings(HostRequest.PrepareOpenings request) {
-        long now = clock.readClock();
-        long revealAt = now + request.settings().answerWindowMicros();
-        for (QuestionId id : request.questions()) {
-            revealAt = Math.min(revealAt, findEarliestReveal(id, request.settings(), now));
-        }
-        return new HostReply.OpeningsPrepared(environment.getClockId(), now, revealAt - now);
+    /** The commit proves that no later primary had opened a room when {@code request} arrived. Either reply depends on that. */
+    void prepareOpenings(HostRequest.PrepareOpenings request, Consumer<HostReply> reply) {
+        long arrivedAt = clock.readClock();
+        pipeline.proposeRecord(new LogRecord.ConfirmLeadership(), _ -> {
+            HostReply blocking = findBlockingRulings(request.questions());
+            reply.accept(blocking == null ? describeOpenings(request, arrivedAt) : blocking);
+        });
+        pipeline.expediteCommit();
     }
 
-    /** Returns {@link Long#MAX_VALUE} unless {@code id} was opened with the prompt and the correct choices of {@code asked}. */
-    private long findEarliestReveal(QuestionId id, QuestionSettings asked, long now) {
+    private HostReply describeOpenings(HostRequest.PrepareOpenings request, long arrivedAt) {
+        Set<QuestionId> linked = Set.copyOf(request.linkedQuestions());
+        long revealAt = arrivedAt + request.settings().answerWindowMicros();
+        for (QuestionId id : request.questions()) {
+            revealAt = Math.min(revealAt, findEarliestReveal(id, request.settings(), linked.contains(id), arrivedAt));
+        }
+        return new HostReply.OpeningsPrepared(environment.getClockId(), clock.readClock(), revealAt - arrivedAt);
+    }
+
+    /**
+     * Returns the first prompt of the bulk opening that opened {@code id}, plus the shorter of the two answer windows. Returns
+     * {@code arrivedAt} if that is unknown, and {@link Long#MAX_VALUE} unless {@code id} was opened with the question {@code asked}.
+     */
+    private long findEarliestReveal(QuestionId id, QuestionSettings asked, boolean linked, long arrivedAt) {
         Room room = state.findRoom(id.roomId());
         if (room == null) {
             // A deleted room has no prompts to compare, so each question up to its last withheld one counts as
             // revealed.
             return id.question() <= state.getArchive().getRooms().findLastRevealedQuestion(id.roomId())
-                    ? now
+                    ? arrivedAt
                     : Long.MAX_VALUE;
         }
-        QuestionSettings opened = findSettings(room, id);
-        if (opened == null
-                || !opened.promptJson().equals(asked.promptJson())
-                || !Objects.equals(opened.correctChoices(), asked.correctChoices())) {
+        if (id.question() > room.getLastQuestion()) {
             return Long.MAX_VALUE;
         }
-        Long proposedEarliest = ages.getUnreleasedAge(id.roomId(), now).openedEarliest();
-        return opened.withholding() == null
-                        || proposedEarliest == null
-                        || state.getWithheldRulings().findQuestion(id.roomId()) != id.question()
-                ? now
-                : proposedEarliest + opened.withholding().secretMicros();
+        QuestionSettings opened = findSettings(room, id);
+        if (!linked && (opened == null || !mayBeSameQuestion(opened, asked))) {
+            return Long.MAX_VALUE;
+        }
+        Long proposedEarliest = ages.getUnreleasedAge(id.roomId(), arrivedAt).openedEarliest();
+        if (opened == null
+                || opened.withholding() == null
+                || opened.withholding().secretMicros() == 0
+                || proposedEarliest == null
+                || state.getWithheldRulings().findQuestion(id.roomId()) != id.question()) {
+            return arrivedAt;
+        }
+        return proposedEarliest
+                - HeadStart.computeMicros(
+                        opened.answerWindowMicros(), opened.withholding().secretMicros())
+                + Math.min(opened.answerWindowMicros(), asked.answerWindowMicros());
+    }
+
+    /** Includes every retry. Its prompt may be formatted differently, and the hash that shows this also covers a room's allowlist. */
+    private static boolean mayBeSameQuestion(QuestionSettings opened, QuestionSettings asked) {
+        return collectCorrectChoices(opened).equals(collectCorrectChoices(asked))
+                && (opened.allowedPlayers() != null
+                        || opened.bodyHash().equals(asked.bodyHash())
+                        || opened.promptJson().equals(asked.promptJson()));
+    }
+
+    private static Set<String> collectCorrectChoices(QuestionSettings settings) {
+        return Set.copyOf(Objects.requireNonNullElse(settings.correctChoices(), List.of()));
     }
 
     private @Nullable QuestionSettings findSettings(Room room, QuestionId id) {
-        if (id.question() > room.getLastQuestion()) {
-            return null;
-        }
         Question open = room.findOpenQuestion(id.question());
         return open == null ? state.getArchive().findStoredBody(id.roomId(), id.question()) : open.getSettings();
     }
@@ -171,7 +205,14 @@ final class RulingReleaser {
         if (room != null) {
             room.releaseRuling(question);
         }
-        // An earlier count would have shown a read-only key that the late answer was correct.
-        state.getArchive().getLateWinners().listWinners(roomId, question).forEach(_ -> environment.observeLateWinner());
+        // An earlier count would have shown a read-only key that the late answer was correct. From protocol version 6,
+        // the release appends the feed events, which are counted.
+        RulingHeader header = state.getArchive().findRuling(roomId, question);
+        if (header != null && !header.evidence().sinceVersion6()) {
+            state.getArchive()
+                    .getLateWinners()
+                    .listWinners(roomId, question)
+                    .forEach(_ -> environment.observeLateWinner());
+        }
     }
 }

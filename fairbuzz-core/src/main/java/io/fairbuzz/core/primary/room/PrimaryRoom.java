@@ -103,7 +103,7 @@ public final class PrimaryRoom {
         this.standings = new RoomStandings(roster, archive, standingsPublisher);
         this.storedRoster = archive.getRoster();
         this.announcements = new RoomAnnouncements(roster, archive.getRooms(), environment, timers);
-        this.tokenExpiries = new TokenExpiries(roster);
+        this.tokenExpiries = new TokenExpiries(roster, archive);
         this.hedger = new Hedger(roster, environment, clock, this::queueWelcome);
         this.pipeline = pipeline;
         this.environment = environment;
@@ -287,6 +287,7 @@ public final class PrimaryRoom {
                 : roster.findPlayer(join.identity().playerId());
         long openedAt = now - Math.max(0, join.connectionAgeMicros());
         DisconnectReason refusal = TokenExpiries.admitsJoin(join, driver == null ? null : driver.round, now)
+                        || tokenExpiries.awaitsRuling(join, publisher.findWithheldRuling())
                 ? JoinAdmission.findRefusal(attachment, join, seated, committedSeat, openedAt, environment)
                 : DisconnectReason.TOKEN_EXPIRED;
         attachment.startsSession = !join.welcomed()

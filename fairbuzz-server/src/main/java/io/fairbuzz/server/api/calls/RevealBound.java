@@ -1,88 +1,162 @@
 package io.fairbuzz.server.api.calls;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest.PrepareOpenings;
+import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.host.RevealTime;
 import io.fairbuzz.core.timing.RemoteReading;
+import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ErrorCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The earliest time, on this node's clock, at which any room of one bulk opening can reveal the correct choices. Each
- * shard states how soon its rooms can, and then gets the minimum on its own clock. A delay of any message only makes that
- * time earlier. See journal/decisions/withheld-rulings.md. Thread-safe.
+ * The earliest time, on this node's clock, at which any room of one bulk opening can reveal the correct choices. That is
+ * one answer window after the first prompt in any room. In a survey, each shard states how soon its rooms can, and a
+ * shard without a reply counts as revealed. A delay of any message only makes the time earlier, so every survey's result
+ * stays valid. See journal/decisions/withheld-rulings.md. Thread-safe.
  */
 public final class RevealBound {
-    /** After the first shard's reply, the others are awaited for this long. They can only report an earlier attempt. */
-    private static final long REPLY_TIMEOUT_MILLIS = 200;
+    /** After the first shard's reply, the others are awaited for this long: longer than a failover, and shorter than a host client's attempt. */
+    private static final long REPLY_TIMEOUT_MILLIS = 2500;
 
-    /** The same for a shard in which another request opens the question. Without its reply, a reveal is assumed. */
-    private static final long LINKED_REPLY_TIMEOUT_MILLIS = 1000;
+    /** The duration of a survey counts as a delay of every room, so a longer one is repeated once, with this timeout. */
+    private static final long MAX_SURVEY_MILLIS = 200;
 
-    private final Set<Integer> pendingLinkedShards = ConcurrentHashMap.newKeySet();
-    private final CompletableFuture<Void> linkedCollected = new CompletableFuture<>();
-    private final AtomicLong earliestAt;
-    private final AtomicInteger pendingShardCount;
-    private final CompletableFuture<Void> collected = new CompletableFuture<>();
+    /** A shard with one of these errors has no room that can be played. */
+    private static final Set<ErrorCode> PERMANENT_ERRORS = Set.of(
+            ErrorCode.ROOM_NOT_FOUND, ErrorCode.ROOM_READ_ONLY, ErrorCode.NOT_IN_BACKUP, ErrorCode.DATA_MAY_BE_LOST);
+
+    /** One shard's reply. {@code earliestAt} is on this node's clock. */
+    private record Report(long clockId, RemoteReading primaryClock, long earliestAt) {
+        RevealTime convertTime(long localTime) {
+            return new RevealTime(clockId, primaryClock.getMinReading(localTime));
+        }
+    }
+
+    /** {@code result} never fails. */
+    private record Survey(
+            long startedAt, Map<Integer, CompletableFuture<Report>> reportsByShard, CompletableFuture<Long> result) {}
+
+    private final Map<Integer, PrepareOpenings> requestsByShard;
+    private final BiFunction<Integer, PrepareOpenings, CompletableFuture<HostReply>> callShard;
+    private final long knownEarliestAt;
+    private final Map<Integer, CompletableFuture<Report>> firstReportsByShard;
+
+    /** The latest result of all surveys so far. */
+    private CompletableFuture<Long> surveyedEarliestAt;
+
+    private boolean hasOpenedRoom;
 
     /**
-     * @param linkedShards those of the request's {@code other_rooms}
+     * Starts the first survey.
+     *
+     * @param callShard must not throw
      * @param knownEarliestAt that of an earlier attempt, or {@link Long#MAX_VALUE}
      */
-    public RevealBound(int shardCount, Set<Integer> linkedShards, long knownEarliestAt) {
-        pendingLinkedShards.addAll(linkedShards);
-        this.pendingShardCount = new AtomicInteger(shardCount);
-        this.earliestAt = new AtomicLong(knownEarliestAt);
+    public RevealBound(
+            Map<Integer, PrepareOpenings> requestsByShard,
+            BiFunction<Integer, PrepareOpenings, CompletableFuture<HostReply>> callShard,
+            long knownEarliestAt) {
+        this.requestsByShard = requestsByShard;
+        this.callShard = callShard;
+        this.knownEarliestAt = knownEarliestAt;
+        Survey first = startSurvey();
+        this.firstReportsByShard = first.reportsByShard();
+        this.surveyedEarliestAt = repeatIfSlow(first);
     }
 
-    /** Call once for each shard. The result is the time for that shard's opening. */
-    public CompletableFuture<RevealTime> prepareShard(
-            int shard, WithheldRulingWaiter waiter, Supplier<CompletableFuture<HostReply>> sendPreparation) {
-        return waiter.sendAfterReleases(() -> {
-                    long sentAt = readClock();
-                    return sendPreparation.get().thenApply(reply -> recordReply(reply, sentAt));
-                })
-                .whenComplete((reply, _) -> {
-                    if (reply instanceof HostReply.OpeningsPrepared) {
-                        pendingLinkedShards.remove(shard);
-                    }
-                    if (pendingLinkedShards.isEmpty()) {
-                        linkedCollected.complete(null);
-                    }
-                    if (pendingShardCount.decrementAndGet() == 0) {
-                        collected.complete(null);
-                    }
-                })
-                .thenCompose(reply -> {
-                    HostReply.OpeningsPrepared prepared = (HostReply.OpeningsPrepared) reply;
-                    RemoteReading primaryClock = new RemoteReading(prepared.reading(), readClock());
-                    return awaitEarliestTime()
-                            .thenApply(time -> new RevealTime(prepared.clockId(), primaryClock.getMinReading(time)));
-                });
+    /** Returns the time for the openings in {@code shard} that have not waited for a release. */
+    public CompletableFuture<RevealTime> getRevealTime(int shard) {
+        return convertEarliestTime(Objects.requireNonNull(firstReportsByShard.get(shard)));
     }
 
-    private CompletableFuture<Long> awaitEarliestTime() {
-        return CompletableFuture.allOf(
-                        collected.completeOnTimeout(null, REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS),
-                        linkedCollected.completeOnTimeout(null, LINKED_REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
-                .thenApply(_ -> pendingLinkedShards.isEmpty()
-                        ? earliestAt.get()
-                        : earliestAt.accumulateAndGet(readClock(), Math::min));
-    }
-
-    public long getEarliestTime() {
-        return earliestAt.get();
-    }
-
-    private HostReply recordReply(HostReply reply, long sentAt) {
-        if (reply instanceof HostReply.OpeningsPrepared prepared) {
-            earliestAt.accumulateAndGet(new RemoteReading(sentAt, 0).getMinReading(prepared.secretMicros()), Math::min);
+    /** Returns the time for openings that have waited. Unless a room has opened meanwhile, that wait is no delay of theirs. */
+    public CompletableFuture<RevealTime> renewRevealTime(int shard) {
+        synchronized (this) {
+            if (!hasOpenedRoom && surveyedEarliestAt.isDone()) {
+                surveyedEarliestAt = repeatIfSlow(startSurvey()).thenCombine(surveyedEarliestAt, Math::max);
+            }
         }
-        return reply;
+        // The shard may have another primary, with another clock.
+        return convertEarliestTime(requestReport(
+                shard, Objects.requireNonNull(requestsByShard.get(shard)).retainQuestions(_ -> false)));
+    }
+
+    /** Call when a room has the question. No later survey can then have a later result. */
+    public synchronized void recordOpening() {
+        hasOpenedRoom = true;
+    }
+
+    public synchronized CompletableFuture<Long> getEarliestTime() {
+        return surveyedEarliestAt.thenApply(time -> Math.min(time, knownEarliestAt));
+    }
+
+    private CompletableFuture<RevealTime> convertEarliestTime(CompletableFuture<Report> pendingReport) {
+        return pendingReport.thenCompose(report -> getEarliestTime().thenApply(report::convertTime));
+    }
+
+    private CompletableFuture<Long> repeatIfSlow(Survey survey) {
+        long startedAt = survey.startedAt();
+        return survey.result()
+                .thenCompose(time -> time > startedAt && readClock() - startedAt > MAX_SURVEY_MILLIS * 1000
+                        ? startSurvey()
+                                .result()
+                                .completeOnTimeout(time, MAX_SURVEY_MILLIS, TimeUnit.MILLISECONDS)
+                                .thenApply(repeated -> Math.max(time, repeated))
+                        : completedFuture(time));
+    }
+
+    private Survey startSurvey() {
+        long startedAt = readClock();
+        Map<Integer, CompletableFuture<Report>> reportsByShard = new HashMap<>();
+        requestsByShard.forEach((shard, request) -> reportsByShard.put(shard, requestReport(shard, request)));
+        List<CompletableFuture<Long>> times = reportsByShard.values().stream()
+                .map(pendingReport -> pendingReport.handle((report, failure) ->
+                        failure == null ? report.earliestAt() : isPermanent(failure) ? Long.MAX_VALUE : startedAt))
+                .toList();
+        CompletableFuture<Long> result = CompletableFuture.allOf(times.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ ->
+                        times.stream().mapToLong(CompletableFuture::join).min().orElse(Long.MAX_VALUE));
+        for (CompletableFuture<Report> pendingReport : reportsByShard.values()) {
+            pendingReport.thenRun(
+                    () -> result.completeOnTimeout(startedAt, REPLY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
+        }
+        return new Survey(startedAt, reportsByShard, result);
+    }
+
+    private CompletableFuture<Report> requestReport(int shard, PrepareOpenings request) {
+        return requestReport(shard, request, readClock());
+    }
+
+    /** A room whose previous ruling is withheld has not opened the question, so the shard is asked again without it. */
+    private CompletableFuture<Report> requestReport(int shard, PrepareOpenings request, long firstSentAt) {
+        return callShard.apply(shard, request).thenCompose(reply -> {
+            if (reply instanceof HostReply.WithheldRulings(List<QuestionId> withheld)) {
+                Set<QuestionId> blocked = WithheldRulingWaiter.collectNextQuestions(withheld);
+                return requestReport(shard, request.retainQuestions(id -> !blocked.contains(id)), firstSentAt);
+            }
+            HostReply.OpeningsPrepared prepared = (HostReply.OpeningsPrepared) reply;
+            return completedFuture(new Report(
+                    prepared.clockId(),
+                    new RemoteReading(prepared.reading(), readClock()),
+                    new RemoteReading(firstSentAt, 0).getMinReading(prepared.secretMicros())));
+        });
+    }
+
+    private static boolean isPermanent(@Nullable Throwable failure) {
+        return failure != null
+                && failure.getCause() instanceof ApiException rejection
+                && PERMANENT_ERRORS.contains(rejection.getCode());
     }
 
     private static long readClock() {

@@ -41,6 +41,10 @@ public final class ShardCalls {
         return waiter;
     }
 
+    public int getProtocolVersion() {
+        return cluster.getProtocolVersion();
+    }
+
     /** Returns the ID of the request's key, or null while some member cannot store it. */
     @Nullable
     String findActor(ApiRequest request) {
@@ -120,11 +124,10 @@ public final class ShardCalls {
                 shard, request, ErrorCode.FEED_NOT_FOUND, "feed id=" + ApiException.truncateValue(partitionId));
     }
 
-    /** Like {@link #callFenced}, through {@link #callRooms(int, HostRequest)}. */
+    /** Like {@link #callFenced}, through {@link #callRooms(int, HostRequest)}, without waiting for withheld rulings. */
     public CompletableFuture<HostReply> callRooms(ApiRequest request, int shard, HostRequest command) {
         return CompletableFuture.completedFuture(command)
-                .thenCompose(_ ->
-                        waiter.sendAfterReleases(() -> submitFenced(request, command, part -> callRooms(shard, part))));
+                .thenCompose(_ -> submitFenced(request, command, part -> callRooms(shard, part)));
     }
 
     /** Sends one request about several rooms to their shard, which is negative for malformed room IDs. Never throws. */

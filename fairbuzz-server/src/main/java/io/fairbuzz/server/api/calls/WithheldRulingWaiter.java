@@ -15,7 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Finds and awaits withheld rulings. A ruling is withheld from its commit, and a release is final, so data may be shown if
@@ -29,6 +31,9 @@ public record WithheldRulingWaiter(
     /** Below the usual timeouts of proxies and HTTP clients. */
     private static final long MAX_WRITE_WAIT_MILLIS = 25_000;
 
+    /** A poll awaits the oldest of several questions, but one with a shorter window can be released sooner. */
+    private static final long MAX_POLL_MILLIS = 200;
+
     /** Waits up to {@code waitMillis} for the release of {@code id}, and returns whether its ruling is still withheld. */
     CompletableFuture<Boolean> isWithheld(QuestionId id, long waitMillis) {
         return readWithheld(RoomIds.parseShard(id.roomId()), new HostRequest.GetWithheldRulings(id, (int)
@@ -40,7 +45,7 @@ public record WithheldRulingWaiter(
         return readWithheld(shard, new HostRequest.GetWithheldRulings(null, 0));
     }
 
-    /** Repeats {@code command} after each release that it must wait for. Must be called on the thread of the request's handler. */
+    /** Repeats a {@code command} for one room after each release that it must wait for. Must be called on the thread of the request's handler. */
     CompletableFuture<HostReply> sendAfterReleases(Supplier<CompletableFuture<HostReply>> command) {
         return sendAfterReleases(command, Cancellation.getCurrent(), System.nanoTime());
     }
@@ -50,33 +55,66 @@ public record WithheldRulingWaiter(
         return cancellation
                 .callAsCurrent(command)
                 .thenCompose(reply -> reply instanceof HostReply.WithheldRulings(List<QuestionId> blocking)
-                        ? cancellation
-                                .registerFuture(awaitReleases(blocking, startNanos))
-                                .thenCompose(_ -> cancellation.confirmConnected())
-                                .thenCompose(_ -> sendAfterReleases(command, cancellation, startNanos))
+                        ? awaitAnyRelease(blocking, cancellation, startNanos).thenCompose(released -> {
+                            if (released.isEmpty()) {
+                                throw createTimeoutError(blocking.getFirst());
+                            }
+                            return sendAfterReleases(command, cancellation, startNanos);
+                        })
                         : completedFuture(reply));
     }
 
-    /** {@code questions} must share a shard. */
-    private CompletableFuture<Void> awaitReleases(List<QuestionId> questions, long startNanos) {
-        if (questions.isEmpty()) {
-            return completedFuture(null);
-        }
-        QuestionId awaited = questions.getLast();
+    /**
+     * Returns those of {@code questions} that are released, as soon as there is one, or none once a write that started at
+     * {@code startNanos} has waited for too long. {@code questions} must share a shard, and must not be empty.
+     */
+    CompletableFuture<List<QuestionId>> awaitAnyRelease(
+            List<QuestionId> questions, Cancellation cancellation, long startNanos) {
+        return cancellation
+                .registerFuture(pollReleases(questions, cancellation, startNanos))
+                .thenCompose(released -> cancellation.confirmAuthorized().thenApply(_ -> released));
+    }
+
+    private CompletableFuture<List<QuestionId>> pollReleases(
+            List<QuestionId> questions, Cancellation cancellation, long startNanos) {
         long remainingMillis = MAX_WRITE_WAIT_MILLIS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
         if (remainingMillis <= 0) {
-            throw new ApiException(
-                    ErrorCode.RULING_WITHHELD,
-                    "the ruling of question=" + awaited.question() + " in room_id=" + awaited.roomId()
-                            + " is withheld until its answer window has passed; the request is safe to retry");
+            return completedFuture(List.of());
         }
-        return isWithheld(awaited, remainingMillis)
-                .thenCompose(_ -> listWithheld(RoomIds.parseShard(awaited.roomId())))
-                .thenCompose(withheld -> awaitReleases(
-                        questions.stream()
-                                .filter(Set.copyOf(withheld)::contains)
-                                .toList(),
-                        startNanos));
+        if (questions.size() == 1) {
+            return isWithheld(questions.getFirst(), remainingMillis)
+                    .thenCompose(withheld ->
+                            withheld ? pollReleases(questions, cancellation, startNanos) : completedFuture(questions));
+        }
+        return listWithheld(RoomIds.parseShard(questions.getFirst().roomId())).thenCompose(withheld -> {
+            List<QuestionId> released = questions.stream()
+                    .filter(Predicate.not(Set.copyOf(withheld)::contains))
+                    .toList();
+            if (!released.isEmpty()) {
+                return completedFuture(released);
+            }
+            QuestionId oldest = withheld.stream()
+                    .filter(Set.copyOf(questions)::contains)
+                    .findFirst()
+                    .orElseThrow();
+            return cancellation
+                    .registerFuture(isWithheld(oldest, Math.min(remainingMillis, MAX_POLL_MILLIS)))
+                    .thenCompose(_ -> pollReleases(questions, cancellation, startNanos));
+        });
+    }
+
+    /** Returns the questions whose openings wait for the release of {@code withheld}. */
+    static Set<QuestionId> collectNextQuestions(List<QuestionId> withheld) {
+        return withheld.stream()
+                .map(id -> new QuestionId(id.roomId(), id.question() + 1))
+                .collect(Collectors.toSet());
+    }
+
+    static ApiException createTimeoutError(QuestionId withheld) {
+        return new ApiException(
+                ErrorCode.RULING_WITHHELD,
+                "the ruling of question=" + withheld.question() + " in room_id=" + withheld.roomId()
+                        + " is withheld until its answer window has passed; the request is safe to retry");
     }
 
     private CompletableFuture<List<QuestionId>> readWithheld(int shard, HostRequest.GetWithheldRulings request) {

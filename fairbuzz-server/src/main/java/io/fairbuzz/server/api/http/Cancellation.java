@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ public final class Cancellation {
 
     private final CompletableFuture<CancellationException> signal = new CompletableFuture<>();
     private final @Nullable Channel channel;
+    private volatile BooleanSupplier hasLostKey = () -> false;
 
     /** Creates an instance that is never signalled. */
     public Cancellation() {
@@ -52,6 +54,19 @@ public final class Cancellation {
                         1,
                         TimeUnit.MILLISECONDS);
         return result;
+    }
+
+    /** Like {@link #confirmConnected}, for a write that has waited. Also fails if the request's key is no longer valid. */
+    public CompletableFuture<Void> confirmAuthorized() {
+        return confirmConnected().thenRun(() -> {
+            if (hasLostKey.getAsBoolean()) {
+                throw Router.createUnauthorizedError();
+            }
+        });
+    }
+
+    void setKeyCheck(BooleanSupplier hasLostKey) {
+        this.hasLostKey = hasLostKey;
     }
 
     void cancelFutures() {

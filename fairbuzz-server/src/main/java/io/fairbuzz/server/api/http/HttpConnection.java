@@ -244,6 +244,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
             return;
         }
         exchange.request = null;
+        exchange.cancellation.setKeyCheck(() -> hasLostKey(exchange, request));
         Consumer<FullHttpResponse> respond = response -> {
             // A long poll can outlast its key. A write has taken effect, and reports that.
             if (!request.route().scope().isWrite() && hasLostKey(exchange, request)) {

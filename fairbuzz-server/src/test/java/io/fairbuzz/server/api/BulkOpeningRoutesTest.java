@@ -1,0 +1,140 @@
+package io.fairbuzz.server.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.QuestionId;
+import io.fairbuzz.protocol.host.BulkOpenResponse;
+import io.fairbuzz.protocol.host.BulkOpenResult;
+import io.fairbuzz.protocol.host.HostJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** All rooms are in one scripted shard. */
+@Timeout(60)
+class BulkOpeningRoutesTest {
+    private static final String PUNCTUAL = "r1-000000000000000a";
+    private static final String LATE = "r1-000000000000000b";
+    private static final String LATER = "r1-000000000000000c";
+
+    @AutoClose
+    private final ApiServer server = new ApiServer().admitEveryWrite();
+
+    /** Each opening releases the first of them. */
+    private final List<QuestionId> withheld = new CopyOnWriteArrayList<>();
+
+    private final Set<String> busyRoomIds = ConcurrentHashMap.newKeySet();
+    private final List<List<String>> openedRoomIds = new CopyOnWriteArrayList<>();
+    private final Map<QuestionId, Long> revealTimes = new ConcurrentHashMap<>();
+    private volatile long secretMicros = 600_000_000;
+
+    @BeforeEach
+    void scriptShard() {
+        server.cluster.raiseProtocolVersion();
+        server.shard = request -> completedFuture(serveRequest(request));
+    }
+
+    @Test
+    void eachRoomWaitsOnlyForItsOwnRelease() throws Exception {
+        withheld.addAll(List.of(new QuestionId(LATE, 1), new QuestionId(LATER, 1)));
+
+        List<Integer> statuses =
+                openQuestions(new QuestionId(LATER, 2), new QuestionId(LATE, 2), new QuestionId(PUNCTUAL, 2));
+
+        assertThat(statuses).containsExactly(201, 201, 201);
+        assertThat(openedRoomIds).containsExactly(List.of(PUNCTUAL), List.of(LATE), List.of(LATER));
+    }
+
+    @Test
+    void retryOfAFailedRoomInheritsTheReveal() throws Exception {
+        failLateRoomBesideAReveal();
+
+        openQuestions(new QuestionId(LATE, 2));
+
+        assertThat(revealTimes.get(new QuestionId(LATE, 2))).isNotPositive();
+    }
+
+    @Test
+    void nextQuestionWithAnEqualBodyInheritsNoRevealFromARoomThatSkipped() throws Exception {
+        failLateRoomBesideAReveal();
+
+        openQuestions(new QuestionId(LATE, 2), new QuestionId(PUNCTUAL, 3));
+
+        assertThat(revealTimes.get(new QuestionId(PUNCTUAL, 3))).isPositive();
+    }
+
+    private void failLateRoomBesideAReveal() throws Exception {
+        busyRoomIds.add(LATE);
+        secretMicros = 0;
+        assertThat(openQuestions(new QuestionId(LATE, 2), new QuestionId(PUNCTUAL, 2)))
+                .containsExactly(409, 201);
+        busyRoomIds.clear();
+        secretMicros = 600_000_000;
+    }
+
+    private List<Integer> openQuestions(QuestionId... questions) throws Exception {
+        var rooms = Stream.of(questions)
+                .map(id -> Map.of("room_id", id.roomId(), "question", id.question()))
+                .toList();
+        String body = HostJson.MAPPER.writeValueAsString(
+                Map.of("rooms", rooms, "body", Map.of("prompt", "?", "correct_choices", List.of("b"))));
+        return HostJson.MAPPER
+                .readValue(server.call("POST", "/v1/questions", body).body(), BulkOpenResponse.class)
+                .results()
+                .stream()
+                .map(BulkOpenResult::status)
+                .toList();
+    }
+
+    private HostReply serveRequest(HostRequest request) {
+        return switch (request) {
+            case HostRequest.GetWithheldRulings read ->
+                new HostReply.WithheldRulings(withheld.stream()
+                        .filter(id -> read.question() == null || id.equals(read.question()))
+                        .toList());
+            case HostRequest.PrepareOpenings prepare
+            when !listBlocking(prepare.questions()).isEmpty() ->
+                new HostReply.WithheldRulings(listBlocking(prepare.questions()));
+            case HostRequest.PrepareOpenings _ -> new HostReply.OpeningsPrepared(1, 0, secretMicros);
+            case HostRequest.OpenQuestions open
+            when !listBlocking(open.questions()).isEmpty() ->
+                new HostReply.WithheldRulings(listBlocking(open.questions()));
+            case HostRequest.OpenQuestions open -> openRooms(open);
+            default -> throw new IllegalArgumentException("request=" + request);
+        };
+    }
+
+    private List<QuestionId> listBlocking(List<QuestionId> questions) {
+        return questions.stream()
+                .map(id -> new QuestionId(id.roomId(), id.question() - 1))
+                .filter(withheld::contains)
+                .toList();
+    }
+
+    private HostReply openRooms(HostRequest.OpenQuestions open) {
+        openedRoomIds.add(open.questions().stream().map(QuestionId::roomId).toList());
+        if (!withheld.isEmpty()) {
+            withheld.removeFirst();
+        }
+        List<HostReply> replies = new ArrayList<>();
+        for (QuestionId id : open.questions()) {
+            revealTimes.put(id, open.reveal().earliestAt());
+            replies.add(
+                    busyRoomIds.contains(id.roomId())
+                            ? new HostReply.Failure(HostReply.Reason.PREVIOUS_QUESTION_OPEN)
+                            : new HostReply.Created(false));
+        }
+        return new HostReply.Replies(replies);
+    }
+}
