@@ -13,6 +13,6 @@ Model testers and a model's review found the first three. The fourth was found w
 
 ## The chart's check
 
-`chart_check` failed one of its 50 checks in one CI run, whose output was cut. On a loaded machine, 1 of the first 16 whole runs failed in the same way: a feed's long poll got
+`chart_check` failed one of its 50 checks in one CI run, whose output was cut. On a loaded machine, 4 of 23 whole runs failed in the same way: a long poll got
 HAProxy's HTML page with status 502. A node had stopped during the first request of a client's connection; on a reused connection, HAProxy closes instead.
 The check was right, and is unchanged. Repeating only the loss of a zone, 27 times, did not show it.
