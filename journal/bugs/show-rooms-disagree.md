@@ -1,6 +1,6 @@
-# Four faults where a show's rooms or shards disagreed
+# Five faults where a show's rooms or shards disagreed
 
-**Found by** a model tester of the core, on real processes and without any fault. Its four scripts pass with the fixes.
+**Found by** a model tester of the core, on real processes and without any fault. Its five scripts pass with the fixes.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,6 +8,7 @@
 | A show had no winner after 60 s | A busy room was polled every 20 ms, and its host opened the next own question within that time | A room that a show awaits refuses own openings | The same |
 | With `nearest`, an honest winner was flagged, and a hidden delay was not | The margins came from each room's own nearest answer | After the show's nearest choice is known, the parts regrade and merge again. That run has its own ranks, so a delayed message of the first merge cannot overwrite them | The same |
 | `choice_counts` omitted the most frequent choice | A choice was dropped unless every truncated report listed it | If a report is truncated, all parts count the 256 leading choices again | `ShowCoordinatorTest` |
+| A reconnecting player kept stale show standings | A welcome was followed only by the standings of the last scored question | It is followed by the room's and by its last show's | `ShowAcrossRoomsTest` |
 
 `ShowCoordinatorTest` replaces `ShowRulingsTest`, whose only case asserted the omission.
 

@@ -179,9 +179,13 @@ public final class Archive {
     }
 
     public void putLastStandings(String roomId, String standingsId) {
+        BinaryWriter writer = new BinaryWriter();
+        listLastStandings(roomId).stream()
+                .filter(earlierId -> earlierId.equals(roomId) != standingsId.equals(roomId))
+                .forEach(writer::writeString);
         store.put(
                 ArchiveKeys.createLastStandingsKey(roomId),
-                new BinaryWriter().writeString(standingsId).toByteArray());
+                writer.writeString(standingsId).toByteArray());
     }
 
     public void deleteQuestionBody(String roomId, int question) {
@@ -234,9 +238,13 @@ public final class Archive {
         return counts;
     }
 
-    /** Returns the ID of the room or show whose standings count the room's last question with points, or null. */
-    public @Nullable String findLastStandings(String roomId) {
-        return store.findValue(ArchiveKeys.createLastStandingsKey(roomId), BinaryReader::readString);
+    /** Returns {@code roomId} if the room has had an own question with points, and the ID of its last show that had one. The later one is last. */
+    public List<String> listLastStandings(String roomId) {
+        List<String> standingsIds = store.findValue(ArchiveKeys.createLastStandingsKey(roomId), reader -> {
+            String firstId = reader.readString();
+            return reader.hasRemaining() ? List.of(firstId, reader.readString()) : List.of(firstId);
+        });
+        return standingsIds == null ? List.of() : standingsIds;
     }
 
     /** Returns the outcome of the ruling {@code header} after the completed {@code judgements}. */

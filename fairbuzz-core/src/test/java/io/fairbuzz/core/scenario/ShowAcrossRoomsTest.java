@@ -67,6 +67,22 @@ class ShowAcrossRoomsTest {
         assertThat(quiz.players.get("ana").ruling.winner().flags().isEmpty()).isEqualTo(choiceOfBen.equals("1500"));
     }
 
+    @Test
+    void joiningPlayerGetsTheStandingsOfTheRoomAndOfItsShow() {
+        quiz.playQuestion(quiz.createSettings(Grading.EXACT, "a"), "a", "a", "b", "b");
+        shard.openQuestion(2, quiz.createSettings(Grading.EXACT, "a"));
+        shard.advanceMillis(1000);
+        answerOwnQuestion();
+        shard.advanceMillis(200);
+
+        TestConnection joined = quiz.show.joinPlayer(ShowFixture.EAST, "eve");
+        shard.advanceMillis(200);
+
+        assertThat(joined.frames)
+                .filteredOn(frame -> frame.startsWith("standings"))
+                .hasSize(2);
+    }
+
     private void answerOwnQuestion() {
         quiz.show.sendAnswer(quiz.players.get("ana"), 500, null);
         quiz.show.sendAnswer(quiz.players.get("cal"), 600, null);

@@ -7,7 +7,6 @@ import io.fairbuzz.core.primary.roster.Roster;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Collects which members of one room are owed standings. It reads nothing more in a room that has had no question with points. */
 public final class RoomStandings {
@@ -20,24 +19,26 @@ public final class RoomStandings {
 
     private final Set<Player> joinedMembers = new LinkedHashSet<>();
 
-    /** See {@link Archive#findLastStandings}. */
-    private @Nullable String lastStandingsId;
+    /** See {@link Archive#listLastStandings}. */
+    private List<String> lastStandingsIds;
 
     public RoomStandings(Roster roster, Archive archive, StandingsPublisher publisher) {
         this.roster = roster;
         this.archive = archive;
         this.publisher = publisher;
-        this.lastStandingsId = archive.findLastStandings(roster.roomId);
+        this.lastStandingsIds = archive.listLastStandings(roster.roomId);
     }
 
+    /** Call once the opening is applied. */
     public void observeOpening(QuestionSettings settings) {
-        String standingsId = settings.findStandingsId(roster.roomId);
-        lastStandingsId = standingsId == null ? lastStandingsId : standingsId;
+        if (settings.findStandingsId(roster.roomId) != null) {
+            lastStandingsIds = archive.listLastStandings(roster.roomId);
+        }
     }
 
     /** Call at the publication of the question's ruling, or of a judgement. */
     public void observePublication(int question) {
-        QuestionSettings body = lastStandingsId == null ? null : archive.findStoredBody(roster.roomId, question);
+        QuestionSettings body = lastStandingsIds.isEmpty() ? null : archive.findStoredBody(roster.roomId, question);
         String standingsId = body == null ? null : body.findStandingsId(roster.roomId);
         if (standingsId != null) {
             changedIds.add(standingsId);
@@ -45,17 +46,19 @@ public final class RoomStandings {
     }
 
     public void observeWelcome(Player member) {
-        if (lastStandingsId != null) {
+        if (!lastStandingsIds.isEmpty()) {
             joinedMembers.add(member);
         }
     }
 
     public void sendDueStandings() {
-        if (lastStandingsId == null || (changedIds.isEmpty() && joinedMembers.isEmpty())) {
+        if (lastStandingsIds.isEmpty() || (changedIds.isEmpty() && joinedMembers.isEmpty())) {
             return;
         }
-        if (!changedIds.contains(lastStandingsId)) {
-            publisher.publishStandings(lastStandingsId, roster.roomId, List.copyOf(joinedMembers));
+        for (String standingsId : lastStandingsIds) {
+            if (!changedIds.contains(standingsId)) {
+                publisher.publishStandings(standingsId, roster.roomId, List.copyOf(joinedMembers));
+            }
         }
         changedIds.forEach(standingsId -> publisher.publishStandings(standingsId, roster.roomId, roster.listMembers()));
         changedIds.clear();
