@@ -22,3 +22,17 @@ A node's clocks were not replaced. A stop for a node that delays joins still has
 
 A stall of 2 to 7 players that also holds their new connections sends the same bytes as their departure. They are awaited for about 17 s, and a longer stall can lose a win.
 For the same reason, a small game cannot be held to 12 s when two players vanish together.
+
+## Cost
+
+One run each on 32 cores, with the nodes on 16. The earlier figures are those of the manual, not alternating runs. No run had a wrong winner or refused an eligible answer.
+
+| Ruling wait, s | Before | After | Limit |
+|---|---|---|---|
+| `cuvette_62k`, p99 | 1.87 | 2.58 | 2.8 |
+| Its mean | 0.35 | 0.43 | 0.5 |
+| `real_departures_62k`, p99 | 2.8 | 6.77; its mean is 1.45 | 7 |
+| `node_loss_30k`, p99 in the round of the kill | 10.8 | 10.97, with a late generator | 8: **missed** |
+
+Closed pages decide the third row. The server cannot tell one from a reload that has just moved to a 900 ms link.
+The last row is still [a vanished player whose standby was on the killed node](alarm-census.md#a-vanished-player-whose-standby-was-on-a-killed-node).

@@ -171,9 +171,9 @@ test('a closed page is awaited only for the time of a reload', async ({ room, jo
   const ruling = await room.waitForRuling();
   expect(ada.sentMessages.map(({ type }) => type)).not.toContain('pass');
   expect(ruling).toMatchObject({ close_reason: 'players_away', missing_count: 1 });
-  // A reload gets 2 s and six round trips. A reconnect allowance would be 8.2 s.
-  expect(performance.now() - openedAtMs).toBeGreaterThan(2000);
-  expect(performance.now() - openedAtMs).toBeLessThan(6000);
+  // A reload gets 7.3 s. A silent player without a standby would get 11.2 s.
+  expect(performance.now() - openedAtMs).toBeGreaterThan(7000);
+  expect(performance.now() - openedAtMs).toBeLessThan(11_200);
 });
 
 for (const action of ['navigate', 'close']) {
