@@ -6,6 +6,8 @@ import io.fairbuzz.protocol.cluster.ClusterJson;
 import io.fairbuzz.server.cluster.heartbeat.Heartbeat;
 import io.fairbuzz.server.cluster.map.Assignment;
 import io.fairbuzz.server.cluster.map.MapCache;
+import io.fairbuzz.server.cluster.map.Member;
+import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.NodeConfig;
 import io.fairbuzz.server.config.Settings;
 import io.fairbuzz.server.replication.ReplicatedLog;
@@ -13,7 +15,6 @@ import io.fairbuzz.server.replication.ReplicationService;
 import io.fairbuzz.server.transport.NodeTransport;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -64,8 +65,12 @@ class ExcludedNodeTest {
         replicas.getLogs()
                 .put(Assignment.CONTROL_GROUP, createStub(ReplicatedLog.class, "getExclusionReason", exclusionReason));
         NodeTransport transport = createStub(NodeTransport.class, "getLocalNodeId", "n3");
-        byte[] heartbeat = "{\"replicas\":[]}".getBytes(StandardCharsets.UTF_8);
-        return new ControlServer(transport, cache, null, null, replicas, null)
+        byte[] heartbeat = ClusterJson.encodeValue(Map.of(
+                "member",
+                new Member("n1", "http://n1", new HostPort("n1", 1), "n1", "a", true, false, 0),
+                "replicas",
+                List.of()));
+        return new ControlServer(transport, cache, new PeerAddresses(cache, List.of(), Map.of()), null, replicas, null)
                 .handleHeartbeat(ClusterJson.decodeValue(heartbeat, Heartbeat.class));
     }
 
