@@ -11,5 +11,6 @@ Each test had passed before. A model that wrote none of the changes checked the 
 
 Sending the commit index at once, not with the next heartbeat, would narrow the last window but not close it. It was not tried.
 
-In the next run, `StoppedUpgradeIT` hung for 5 minutes while release 0.2.0 ran, which is the time for which a seat is kept. By inference, release 0.1.0 had
-stopped before it committed a leave. The test now waits for each seat's release. That change has had no independent check.
+In the next run, `StoppedUpgradeIT` hung for 5 minutes while release 0.2.0 ran, which is the time for which a seat is kept. A later experiment with the two releases found how.
+A seat that 0.1.0 still holds keeps a question of 0.2.0 open: 30 of 30 were unruled after 40 s. A stop right after the leaves kept none of 30 seats, so the first guess, an uncommitted leave, was not confirmed.
+But 0.1.0 loses a leave during a change of its primary: a pause of one of three nodes for 2.5 s kept 10 of 30 seats. Waiting cannot release those, so the test now joins and leaves again until the seat is free.

@@ -101,16 +101,7 @@ class StoppedUpgradeIT {
                     player.sendFrame(Map.of("type", "pass", "question", question));
                     player.awaitFrame("ruling", question);
                 }
-                player.sendClose(1000, "leave");
-                player.closeCode.join();
-                // Release 0.2.0 would await a seat whose release is not committed for 5 minutes.
-                Polling.waitUntil(
-                        () -> readJson(client, "/v1/rooms/" + roomId)
-                                        .get("player_count")
-                                        .asInt()
-                                == 0,
-                        "the release of the seat",
-                        Duration.ofSeconds(30));
+                releaseSeat(client, roomId, player);
                 return roomId;
             });
         }
@@ -363,6 +354,19 @@ class StoppedUpgradeIT {
                 HostJson.decode(grants, TokenResponse.class).tokens().getFirst(),
                 0,
                 "session");
+    }
+
+    /** Release 0.1.0 loses a leave during a change of its primary, and release 0.2.0 would then await the seat for 5 minutes. */
+    private void releaseSeat(HostClient client, String roomId, ScriptedConnection player) throws Exception {
+        for (ScriptedConnection connection = player; ; connection = joinPlayer(client, roomId, "ana")) {
+            connection.sendClose(1000, "leave");
+            connection.closeCode.join();
+            for (int attempt = 0; attempt < 60; attempt++, Thread.sleep(50)) {
+                if (readJson(client, "/v1/rooms/" + roomId).get("player_count").asInt() == 0) {
+                    return;
+                }
+            }
+        }
     }
 
     private static JsonNode readJson(HostClient client, String target) {
