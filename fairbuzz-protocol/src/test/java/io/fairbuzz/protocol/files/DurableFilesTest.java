@@ -9,7 +9,9 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 class DurableFilesTest {
@@ -26,6 +28,32 @@ class DurableFilesTest {
         assertThat(file).hasContent("second");
         assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(directory.toFile().list()).containsExactly("file");
+    }
+
+    @Test
+    void updateFileKeepsTheMode() throws IOException {
+        Path file = directory.resolve("file");
+        DurableFiles.updateFile(file, "first".getBytes(UTF_8));
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+        DurableFiles.updateFile(file, "second".getBytes(UTF_8));
+        assertThat(file).hasContent("second");
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("r--r-----"));
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "user.name", matches = "root")
+    void rootKeepsTheOwner() throws IOException {
+        Path file = Files.writeString(directory.resolve("file"), "first");
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+        Files.setAttribute(file, "unix:uid", 1234);
+        Files.setAttribute(file, "unix:gid", 5678);
+
+        DurableFiles.updateFile(file, "second".getBytes(UTF_8));
+        assertThat(Files.readAttributes(file, "unix:uid,gid")).isEqualTo(Map.of("uid", 1234, "gid", 5678));
+        DurableFiles.replaceFile(file, "third".getBytes(UTF_8));
+        assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(1234);
     }
 
     @Test

@@ -182,10 +182,10 @@ public record KeyFile(
         }
     }
 
-    /** Replaces {@code file} atomically, with mode 0600. */
+    /** Replaces {@code file} atomically, and keeps its owner, group and mode. A new file has mode 0600. */
     public void write(Path file) throws IOException {
         String json = HostJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
-        DurableFiles.replaceFile(file, (json + "\n").getBytes(StandardCharsets.UTF_8));
+        DurableFiles.updateFile(file, (json + "\n").getBytes(StandardCharsets.UTF_8));
     }
 
     /** Returns the API keys by their position, such as {@code api_keys[0]}. */

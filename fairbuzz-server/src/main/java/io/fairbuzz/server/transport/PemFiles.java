@@ -95,6 +95,6 @@ public final class PemFiles {
             }
         }
         Files.createDirectories(file.toAbsolutePath().getParent());
-        DurableFiles.replaceFile(file, text.toString().getBytes(US_ASCII));
+        DurableFiles.updateFile(file, text.toString().getBytes(US_ASCII));
     }
 }
