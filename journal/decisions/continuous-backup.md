@@ -46,8 +46,8 @@ A show's ruling, on its root's shard, depends on ranks in other shards, and thei
 | Read all shards twice | Chosen |
 
 The second round starts after the first has ended, so it holds every cause of the first. The follower stores the second, and marks only the first's feed positions. If no shard wrote
-a show's data between them, the second is consistent as a whole. Otherwise the rounds repeat for up to a second. After that the point is stored anyway, because a stalled backup is
-worse than a 410 for an event that was never marked.
+a show's data between them, the second is consistent as a whole. Otherwise the rounds repeat for up to a second. After that the changes are stored, but the commit is no point, and marks nothing.
+At first such a commit was a point, because a stalled backup seemed worse than a 410 for an unmarked event. But [one slow request](../bugs/inconsistent-archive-point.md) then gave a winner who could not be disqualified.
 
 ## Several writers
 

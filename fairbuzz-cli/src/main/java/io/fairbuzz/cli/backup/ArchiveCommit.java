@@ -5,12 +5,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One point of a continuous backup. A shard's state is its copy, followed by the changes of every commit after the copy's
+ * One step of a continuous backup, which is a point if it {@link #isRestorable}. A shard's state is its copy, followed by the changes of every commit after the copy's
  * {@code sequence}, up to this one.
  *
  * @param sequence counts from 1, without gaps
  * @param epochMillis follows every change in this commit, by the follower's clock, and never falls
- * @param restorableSequence the last commit up to this one in which every shard has a copy, or 0
+ * @param restorableSequence the last commit up to this one that is a consistent cut and has a copy of every shard, or 0
  * @param changes the changes of all shards since the previous commit
  */
 record ArchiveCommit(

@@ -81,7 +81,8 @@ final class ArchiveWriter {
     boolean archiveChanges() throws IOException {
         ArchiveCommit parent = head;
         Map<Integer, ArchiveCommit.Shard> archived = parent == null ? Map.of() : parent.shards();
-        Map<Integer, ShardCut> cut = collector.collectCut(archived);
+        CutCollector.Cut collected = collector.collectCut(archived);
+        Map<Integer, ShardCut> cut = collected.shards();
         long epochMillis = Math.max(clock.millis() + 1, parent == null ? 0 : parent.epochMillis());
         long sequence = lastSequence + 1;
         ArchiveCommit.ObjectRun changes = writeChanges(cut, sequence);
@@ -93,19 +94,23 @@ final class ArchiveWriter {
                         : null;
         Map<Integer, ArchiveCommit.Shard> shards = new TreeMap<>();
         cut.forEach((shard, part) -> shards.put(shard, advanceShard(shard, archived.get(shard), part, sequence, loss)));
-        if (parent == null || !shards.equals(archived)) {
+        boolean isPoint = collected.isConsistent() && shards.values().stream().allMatch(shard -> shard.copy() != null);
+        if (parent == null || !shards.equals(archived) || (isPoint && !parent.isRestorable())) {
             long earlierRestorable = parent == null || isHeadOrphaned ? 0 : parent.restorableSequence();
             ArchiveCommit commit = new ArchiveCommit(
                     BackupFile.FORMAT_VERSION,
                     source.getClusterId(),
                     sequence,
                     epochMillis,
-                    shards.values().stream().allMatch(shard -> shard.copy() != null) ? sequence : earlierRestorable,
+                    isPoint ? sequence : earlierRestorable,
                     source.readSigningKeyId(),
                     shards,
                     changes);
             if (!log.appendCommit(parent, commit)) {
                 return false;
+            }
+            if (!collected.isConsistent() && isRestorable()) {
+                reporter.accept("the archive gets no new point until the shows pause for two rounds of requests");
             }
             head = commit;
             lastSequence = sequence;
@@ -121,7 +126,7 @@ final class ArchiveWriter {
 
     /**
      * Reads every object of the newest point. If all are intact, deletes what no point within the history needs. Otherwise the next
-     * commit starts new copies. Returns false, and does nothing, while copies are due.
+     * commit starts new copies. Returns false, and does nothing, while the head is no point.
      */
     boolean checkAndPruneArchive() throws IOException {
         ArchiveCommit point = head;

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * causes of everything in that one. If no shard has written a show's data between the two, the later round is a consistent cut.
  */
 final class CutCollector {
-    /** Shows that write without a pause must not stop the backup. */
+    /** After this, the changes are archived although they are no point, so that the shards' journals do not overflow. */
     private static final Duration MAX_RETRY_DURATION = Duration.ofSeconds(1);
 
     /** {@code checkpoint} holds the feed up to {@code feedPosition}, and the cut holds all that those events depend on. */
     record ShardCut(ChangeCheckpoint checkpoint, long feedPosition) {}
+
+    /** Unless {@code isConsistent}, a show's data in one shard may depend on data that another shard's checkpoint lacks. */
+    record Cut(Map<Integer, ShardCut> shards, boolean isConsistent) {}
 
     private final ChangeSource source;
     private final Set<Integer> shardIds;
@@ -32,7 +35,7 @@ final class CutCollector {
     }
 
     /** Returns the changes after {@code archived}. Throws an IllegalArgumentException if the cluster has lost part of that. */
-    Map<Integer, ShardCut> collectCut(Map<Integer, ArchiveCommit.Shard> archived) {
+    Cut collectCut(Map<Integer, ArchiveCommit.Shard> archived) {
         shardIds.addAll(archived.keySet());
         Map<Integer, ChangeCheckpoint> round = runRound(shard -> startShard(shard, archived.get(shard)));
         long deadlineNanos = System.nanoTime() + MAX_RETRY_DURATION.toNanos();
@@ -47,7 +50,7 @@ final class CutCollector {
                         new ShardCut(
                                 checkpoint,
                                 Objects.requireNonNull(earlier.get(shard)).feedPosition())));
-                return cut;
+                return new Cut(cut, isConsistent);
             }
         }
     }

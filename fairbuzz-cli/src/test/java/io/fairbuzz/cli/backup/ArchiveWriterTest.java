@@ -160,13 +160,47 @@ class ArchiveWriterTest {
     }
 
     @Test
-    void showsThatNeverPauseDoNotStopTheArchive() throws Exception {
+    void cutDuringWritesOfShowsIsArchivedButIsNoPoint() throws Exception {
         catchUp(writer);
+        List<String> lastPoint = cluster.describeState();
+        int commitCount = store.listNames("commits", 100).size();
         cluster.applyEntry(0, shard -> shard.ruleQuestion(ROOM, 2));
         Random random = new Random(1);
         cluster.checkpointListener = shard -> createShow(shard, random.nextLong());
         runCycle(writer);
+        Instant duringWrites = now;
+        assertThat(store.listNames("commits", 100)).hasSize(commitCount + 1);
+        assertThat(restorePoint(null)).isEqualTo(lastPoint);
+        assertThat(cluster.getJournal(0).getArchivedPosition()).isOne();
+
+        cluster.checkpointListener = _ -> {};
+        runCycle(createWriter(store));
         assertThat(cluster.getJournal(0).getArchivedPosition()).isEqualTo(2);
+        assertThat(restorePoint(null)).isEqualTo(cluster.describeState());
+        assertThat(restorePoint(duringWrites)).isEqualTo(lastPoint);
+    }
+
+    @Test
+    void unchangedCutBecomesAPointOnceItIsKnownToBeConsistent() throws Exception {
+        catchUp(writer);
+        // One slow round, in which a show is created before its shard's checkpoint.
+        ChangeSource slowSource = (ChangeSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ChangeSource.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("openChanges")
+                            && arguments[0].equals(0)
+                            && !arguments[1].equals(ChangeSource.NO_CHANGES)) {
+                        createShow(0, 5);
+                        Thread.sleep(1100);
+                    }
+                    return method.invoke(cluster, arguments);
+                });
+        var slowWriter = new ArchiveWriter(slowSource, Set.of(0), store, HISTORY, () -> now, executor, reports::add);
+        slowWriter.reloadHead();
+        runCycle(slowWriter);
+        assertThat(slowWriter.isRestorable()).isFalse();
+
+        runCycle(createWriter(store));
+        assertThat(restorePoint(null)).isEqualTo(cluster.describeState());
     }
 
     @Test
