@@ -152,7 +152,7 @@ public final class HostApi implements AutoCloseable {
                 .register(registry);
         security.registerMeters(registry);
         connectionServices = new HttpConnection.Services(
-                new Router(routes, security),
+                new Router(routes, security, cluster::hasMap),
                 new RequestDispatcher(workers, bulkScheduler, registry),
                 auditLog,
                 new RequestBody.Budget(limits.requestBodyBytes(), new AtomicLong()),

@@ -13,6 +13,8 @@ import io.fairbuzz.server.replication.ReplicatedLog;
 import io.fairbuzz.server.replication.ReplicationException;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NodeTransport;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,10 +86,20 @@ final class ControlServer {
             case REVOKE_KEY ->
                 CompletableFuture.completedFuture(new AdminRequest.Reply(
                         null, requireControlReplica().revokeKey(Objects.requireNonNull(request.revocation())), null));
-            case REFRESH_MAP -> client.confirmMap().thenApply(_ -> AdminRequest.Reply.DONE);
+            case REFRESH_MAP -> client.confirmMap().thenApplyAsync(_ -> storeMap(), Thread::startVirtualThread);
             case ISSUE_FENCING_TOKEN ->
                 CompletableFuture.completedFuture(requireControlReplica().issueFencingToken());
         });
+    }
+
+    /** A restarted node serves requests with its stored map, so a revocation counts as confirmed only once that has it. */
+    private AdminRequest.Reply storeMap() {
+        try {
+            replicas.storeMapIfRelevant(cache.getMap());
+            return AdminRequest.Reply.DONE;
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     private <T> void registerHandler(

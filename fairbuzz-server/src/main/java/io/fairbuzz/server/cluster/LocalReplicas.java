@@ -50,6 +50,8 @@ final class LocalReplicas {
 
     private Map<Assignment, List<Member>> storedPeers = Map.of();
     private int storedProtocolVersion;
+    private Map<String, String> storedRevokedKeys = Map.of();
+    private long storedMapVersion;
     private Set<Integer> obsoleteShardIds = Set.of();
 
     LocalReplicas(
@@ -172,10 +174,14 @@ final class LocalReplicas {
     }
 
     /**
-     * Stores the map if this node's groups, the control group or their addresses have changed. After a restart, those
-     * nodes supply the rest. Storing every version would cost each node of a large cluster CPU during rounds.
+     * Stores the map if the revoked keys, this node's groups, the control group or their addresses have changed. After a
+     * restart, those nodes supply the rest. Storing every version would cost each node of a large cluster CPU during rounds.
+     * Any thread may call it.
      */
-    private void storeMapIfRelevant(ClusterMap map) throws IOException {
+    synchronized void storeMapIfRelevant(ClusterMap map) throws IOException {
+        if (map.version <= storedMapVersion) {
+            return;
+        }
         Map<Assignment, List<Member>> peers = new HashMap<>();
         for (Assignment assignment : map.getAssignments()) {
             if (assignment.isControlGroup() || assignment.getHosts().contains(node.nodeId())) {
@@ -184,10 +190,14 @@ final class LocalReplicas {
                         assignment.getHosts().stream().map(map::findMember).toList());
             }
         }
-        if (!peers.equals(storedPeers) || map.protocolVersion != storedProtocolVersion) {
+        if (!peers.equals(storedPeers)
+                || map.protocolVersion != storedProtocolVersion
+                || !map.revokedKeys.equals(storedRevokedKeys)) {
             MapFile.writeSnapshot(node.dataDirectory(), map);
             storedPeers = peers;
             storedProtocolVersion = map.protocolVersion;
+            storedRevokedKeys = map.revokedKeys;
+            storedMapVersion = map.version;
         }
     }
 

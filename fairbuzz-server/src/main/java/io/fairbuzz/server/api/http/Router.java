@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the route of a request head and checks its credential, before any of the body is buffered. Thread-safe. */
@@ -30,8 +31,10 @@ public final class Router {
 
     private final List<Route> routes;
     private final ClientSecurity security;
+    private final BooleanSupplier hasClusterMap;
 
-    public Router(List<Route> routes, ClientSecurity security) {
+    public Router(List<Route> routes, ClientSecurity security, BooleanSupplier hasClusterMap) {
+        this.hasClusterMap = hasClusterMap;
         this.routes = routes;
         this.security = security;
     }
@@ -79,6 +82,7 @@ public final class Router {
                 if (key == null && route.scope() != Scope.PUBLIC) {
                     throw createUnauthorizedError();
                 }
+                requireRevocations(route);
                 return decodeParameters(route, route.scope() == Scope.PUBLIC ? null : key, parameters, target, head);
             }
             allowedMethods.add(route.method().name());
@@ -101,6 +105,15 @@ public final class Router {
         String allowed = String.join(", ", allowedMethods);
         throw new ApiException(ErrorCode.METHOD_NOT_ALLOWED, "the method must be one of: " + allowed)
                 .withHeader(HttpHeaderNames.ALLOW, allowed);
+    }
+
+    /** The metrics and the status of a node without a map hold nothing of the cluster, and show why it cannot join. */
+    private void requireRevocations(Route route) {
+        if (route.scope() != Scope.PUBLIC && route.scope() != Scope.METRICS && !hasClusterMap.getAsBoolean()) {
+            throw new ApiException(
+                    ErrorCode.UNAVAILABLE,
+                    "this node has not joined the cluster yet, and so cannot tell whether the API key is revoked");
+        }
     }
 
     private static ApiRequest decodeParameters(

@@ -63,6 +63,9 @@ public interface ClusterView {
     /** Returns the hash of each revoked API key's secret, by the key's ID. */
     Map<String, String> getRevokedKeys();
 
+    /** Returns false on a node with an empty data directory, until another node has sent it a map. */
+    boolean hasMap();
+
     /** Calls {@code listener}, which must not block, after each change. */
     void addChangeListener(Runnable listener);
 }

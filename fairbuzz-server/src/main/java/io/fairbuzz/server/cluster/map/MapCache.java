@@ -153,6 +153,11 @@ public final class MapCache implements ClusterView {
     }
 
     @Override
+    public boolean hasMap() {
+        return map.version > 0;
+    }
+
+    @Override
     public boolean mayHaveLostShards() {
         return ResetEpochs.getEpoch(map.version) > 0;
     }
