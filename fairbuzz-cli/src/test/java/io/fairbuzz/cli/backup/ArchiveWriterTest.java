@@ -160,20 +160,27 @@ class ArchiveWriterTest {
     }
 
     @Test
+    void showWriteAfterTheLastRoundDoesNotDelayThePoint() throws Exception {
+        catchUp(writer);
+        cluster.applyEntry(0, shard -> shard.ruleQuestion(ROOM, 2));
+        Random random = new Random(1);
+        cluster.checkpointListener = shard -> createShow(shard, random.nextLong());
+        runCycle(writer);
+        assertThat(cluster.getJournal(0).getArchivedPosition()).isEqualTo(2);
+    }
+
+    @Test
     void cutDuringWritesOfShowsIsArchivedButIsNoPoint() throws Exception {
         catchUp(writer);
         List<String> lastPoint = cluster.describeState();
         int commitCount = store.listNames("commits", 100).size();
         cluster.applyEntry(0, shard -> shard.ruleQuestion(ROOM, 2));
-        Random random = new Random(1);
-        cluster.checkpointListener = shard -> createShow(shard, random.nextLong());
-        runCycle(writer);
+        runCycle(createInterceptedWriter(() -> createShow(0, 5)));
         Instant duringWrites = now;
         assertThat(store.listNames("commits", 100)).hasSize(commitCount + 1);
         assertThat(restorePoint(null)).isEqualTo(lastPoint);
         assertThat(cluster.getJournal(0).getArchivedPosition()).isOne();
 
-        cluster.checkpointListener = _ -> {};
         runCycle(createWriter(store));
         assertThat(cluster.getJournal(0).getArchivedPosition()).isEqualTo(2);
         assertThat(restorePoint(null)).isEqualTo(cluster.describeState());
@@ -183,19 +190,7 @@ class ArchiveWriterTest {
     @Test
     void unchangedCutBecomesAPointOnceItIsKnownToBeConsistent() throws Exception {
         catchUp(writer);
-        // One slow round, in which a show is created before its shard's checkpoint.
-        ChangeSource slowSource = (ChangeSource) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {ChangeSource.class}, (_, method, arguments) -> {
-                    if (method.getName().equals("openChanges")
-                            && arguments[0].equals(0)
-                            && !arguments[1].equals(ChangeSource.NO_CHANGES)) {
-                        createShow(0, 5);
-                        Thread.sleep(1100);
-                    }
-                    return method.invoke(cluster, arguments);
-                });
-        var slowWriter = new ArchiveWriter(slowSource, Set.of(0), store, HISTORY, () -> now, executor, reports::add);
-        slowWriter.reloadHead();
+        ArchiveWriter slowWriter = createInterceptedWriter(() -> createShow(0, 5));
         runCycle(slowWriter);
         assertThat(slowWriter.isRestorable()).isFalse();
 
@@ -501,6 +496,23 @@ class ArchiveWriterTest {
 
     private ArchiveWriter createWriter(ObjectStore target) throws IOException {
         var created = new ArchiveWriter(cluster, Set.of(0), target, HISTORY, () -> now, executor, reports::add);
+        created.reloadHead();
+        return created;
+    }
+
+    /** Runs {@code write} before each checkpoint of shard 0's changes, and delays that beyond the duration of a cut's retries. */
+    private ArchiveWriter createInterceptedWriter(Runnable write) throws IOException {
+        ChangeSource source = (ChangeSource) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ChangeSource.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("openChanges")
+                            && arguments[0].equals(0)
+                            && !arguments[1].equals(ChangeSource.NO_CHANGES)) {
+                        write.run();
+                        Thread.sleep(1100);
+                    }
+                    return method.invoke(cluster, arguments);
+                });
+        var created = new ArchiveWriter(source, Set.of(0), store, HISTORY, () -> now, executor, reports::add);
         created.reloadHead();
         return created;
     }
