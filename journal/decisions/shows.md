@@ -49,7 +49,7 @@ The ranks are stored before the root commits. The other order saves a commit, bu
 ## Recovery and restore
 
 A room whose history was cut counts as `time_limit`, so it is never silently left out. A primary with a withheld seal asks the root every 10 s. The root repeats a lost verdict.
-If the root has lost the question, the rooms void their seals, because they could otherwise never close. A backup holds which rulings await a release, and no scheduled body.
+If the root has lost the question, the rooms void their seals, because they could otherwise never close. One that awaits the host's release [stays withheld](../bugs/lost-show-question-published.md). A backup holds which rulings await a release, and no scheduled body.
 
 ## Missed at first
 

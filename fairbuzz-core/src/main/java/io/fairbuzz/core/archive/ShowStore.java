@@ -95,7 +95,7 @@ public final class ShowStore {
         store.put(ArchiveKeys.createShowVerdictKey(roomId, roomQuestion), verdict.encode());
     }
 
-    /** The result names only the disqualified players who are in the room or in the ruling's frame. */
+    /** The result names only the disqualified and regraded players who are in the room or in its frames. */
     public @Nullable ShowVerdict findVerdict(String roomId, int roomQuestion) {
         return store.findValue(ArchiveKeys.createShowVerdictKey(roomId, roomQuestion), ShowVerdict::read);
     }

@@ -14,12 +14,15 @@ import io.fairbuzz.core.model.ShowVerdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Applies what a show decides for its rooms on this shard. For the shard's thread. */
 public final class ShowParts {
     /** The reason of a room's copy of a judgement. Only the root stores the host's text. */
     private static final String JUDGEMENT_REASON = "judged in the show";
+
+    private static final int SCAN_RESULT_COUNT = 128;
 
     /** Is called while a record is being applied, and so must only take note. */
     public interface Listener {
@@ -97,14 +100,13 @@ public final class ShowParts {
         if (earlier != null && earlier.getRevision() >= verdict.getRevision()) {
             return false;
         }
-        List<String> disqualified = verdict.disqualified().stream()
-                .filter(playerId ->
-                        verdict.ruling().showsPlayer(playerId) || archive.findResult(header, playerId) != null)
-                .toList();
-        store.putVerdict(room.getId(), question, verdict.withDisqualified(disqualified));
+        Predicate<String> isInRoom = createRoomFilter(header, verdict.countListedPlayers());
+        ShowVerdict roomVerdict = verdict.filterPlayers(isInRoom);
+        store.putVerdict(room.getId(), question, roomVerdict);
         if (!room.isClosed()) {
-            copyRegrade(room, question, verdict.regradedKey());
-            copyJudgements(room, question, verdict.voided(), disqualified, earlier);
+            AnswerKey key = roomVerdict.regradedKey();
+            copyRegrade(room, question, key == null ? null : key.filterPlayers(isInRoom));
+            copyJudgements(room, question, verdict.voided(), roomVerdict.disqualified(), earlier);
         }
         if (archive.getLateWinners().hasLateAnswers(room.getId(), question)) {
             LateWinners.load(archive, header).reportStoredAnswers(feed);
@@ -116,6 +118,18 @@ public final class ShowParts {
             listener.onJudged(room.getId(), question);
         }
         return true;
+    }
+
+    /** Returns whether a player has a result. A lookup reads one page, so many lookups read each page once instead. */
+    private Predicate<String> createRoomFilter(RulingHeader header, int lookupCount) {
+        if (lookupCount == 0 || lookupCount * SCAN_RESULT_COUNT < header.resultCount()) {
+            return playerId -> archive.findResult(header, playerId) != null;
+        }
+        Set<String> playerIds = new HashSet<>();
+        for (int offset = 0; offset < header.resultCount(); offset += SCAN_RESULT_COUNT) {
+            archive.readResults(header, offset, SCAN_RESULT_COUNT).forEach(result -> playerIds.add(result.playerId()));
+        }
+        return playerIds::contains;
     }
 
     /** A verdict can skip regrades, so the room numbers its own. */

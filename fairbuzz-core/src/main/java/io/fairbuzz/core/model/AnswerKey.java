@@ -4,6 +4,7 @@ import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** What decides which answers are correct. The two disjoint lists of players override the choices, and are empty except in a regrade. */
 public record AnswerKey(
@@ -11,6 +12,15 @@ public record AnswerKey(
         implements Encodable {
     public AnswerKey(Grading grading, List<String> correctChoices) {
         this(grading, correctChoices, List.of(), List.of());
+    }
+
+    /** Returns this key with only the listed players that pass {@code filter}. */
+    public AnswerKey filterPlayers(Predicate<String> filter) {
+        return new AnswerKey(
+                grading,
+                correctChoices,
+                correctPlayers.stream().filter(filter).toList(),
+                incorrectPlayers.stream().filter(filter).toList());
     }
 
     public static AnswerKey read(BinaryReader reader) {

@@ -3,7 +3,10 @@ package io.fairbuzz.core.model;
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Encodable;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,9 +50,35 @@ public record ShowVerdict(
         return judgementCount + (released ? 1 : 0);
     }
 
-    public ShowVerdict withDisqualified(List<String> playerIds) {
+    /** Returns whether the question was voided before its ruling, or because the show's root has lost it. */
+    public boolean isVoidedWithoutRanking() {
+        return ruling.summary().closeReason() == CloseEvidence.Reason.VOIDED;
+    }
+
+    public int countListedPlayers() {
+        return disqualified.size()
+                + (regradedKey == null
+                        ? 0
+                        : regradedKey.correctPlayers().size()
+                                + regradedKey.incorrectPlayers().size());
+    }
+
+    /** Returns a room's copy, whose lists have only the players of the room and those whom its frames show. */
+    public ShowVerdict filterPlayers(Predicate<String> isInRoom) {
+        Set<@Nullable String> shownIds = new HashSet<>();
+        shownIds.add(ruling.summary().winner());
+        shownIds.add(winner == null ? null : winner.playerId());
+        ruling.top().forEach(entry -> shownIds.add(entry.playerId()));
+        Predicate<String> filter = playerId -> shownIds.contains(playerId) || isInRoom.test(playerId);
         return new ShowVerdict(
-                ruling, judgementCount, voided, winner, winnerVerified, playerIds, released, regradedKey);
+                ruling,
+                judgementCount,
+                voided,
+                winner,
+                winnerVerified,
+                disqualified.stream().filter(filter).toList(),
+                released,
+                regradedKey == null ? null : regradedKey.filterPlayers(filter));
     }
 
     public static ShowVerdict read(BinaryReader reader) {

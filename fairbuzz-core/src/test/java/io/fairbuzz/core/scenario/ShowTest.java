@@ -21,6 +21,7 @@ import io.fairbuzz.core.host.ListedShow;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.ChoiceCount;
 import io.fairbuzz.core.model.CloseEvidence;
+import io.fairbuzz.core.model.Grading;
 import io.fairbuzz.core.model.PlayerStatus;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
@@ -37,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -441,6 +443,53 @@ class ShowTest {
         for (String roomId : List.of(SHOW, EAST, WEST)) {
             assertThat(show.submitRequest(new HostRequest.DeleteRoom(roomId))).isInstanceOf(HostReply.Created.class);
         }
+    }
+
+    @Test
+    void lostQuestionStaysWithheldUntilTheHostReleasesItInTheRoom() {
+        playQuestion(1, true, "a", "a", "b");
+        var release = new HostRequest.ReleaseRuling(EAST, 1);
+        assertThat(show.submitRequest(release)).isEqualTo(createFailure(HostReply.Reason.SHOW_QUESTION));
+        loseRootsQuestion(shard);
+
+        assertThat(shard.getJudgedRuling(1).outcome().voided()).isTrue();
+        assertThat(ana.ruling).isNull();
+        assertThat(show.listEvents()).isEmpty();
+        assertThat(show.submitRequest(new HostRequest.CloseRoom(EAST)))
+                .isEqualTo(createFailure(HostReply.Reason.RULING_UNRELEASED));
+
+        assertThat(show.submitRequest(release)).isEqualTo(new HostReply.Created(false));
+        assertThat(ana.ruling.winner()).isNull();
+        assertThat(ana.notice.voided()).isTrue();
+        assertThat(ben.ruling).isNull();
+        assertThat(show.listEvents()).containsExactly("RULING r", "JUDGEMENT r");
+        assertThat(show.submitRequest(release)).isEqualTo(new HostReply.Created(true));
+        assertThat(show.submitRequest(new HostRequest.CloseRoom(EAST))).isEqualTo(new HostReply.Created(false));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SHOW", "HUGE_GAME"})
+    void playersDoNotLearnTheGradingOfALostQuestion(QuizFixture.Kind kind) {
+        var quiz = new QuizFixture(kind, "ana", "ben");
+        quiz.openQuestion(quiz.createSettings(Grading.EXACT, "a"), true, 0);
+        quiz.sendAnswers("a", "b");
+        loseRootsQuestion(quiz.shard);
+        if (kind == QuizFixture.Kind.SHOW) {
+            quiz.show.roomIds.forEach(roomId -> quiz.show.submitRequest(new HostRequest.ReleaseRuling(roomId, 1)));
+        }
+
+        assertThat(quiz.players.values()).allSatisfy(player -> {
+            assertThat(player.outcome.correct()).isNull();
+            assertThat(player.ruling.show().roomWinner()).isNull();
+        });
+    }
+
+    /** Only the root's shard has lost history. The rooms ask it several times. */
+    private static void loseRootsQuestion(ShardFixture fixture) {
+        fixture.requestInterceptor = request -> request instanceof HostRequest.RequestShowVerdict
+                ? createFailure(HostReply.Reason.DATA_MAY_BE_LOST)
+                : null;
+        fixture.advanceMillis(35_000);
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.fairbuzz.core.host.ShowCommands;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.RoomIds;
+import io.fairbuzz.core.model.ShowVerdict;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +32,16 @@ record CommandRouter(
         return switch (request) {
             case HostRequest.Judge judge -> state.isPartOfShow(judge.roomId(), judge.question());
             case HostRequest.CloseQuestion close -> state.isPartOfShow(close.roomId(), close.question());
-            case HostRequest.ReleaseRuling release -> state.isPartOfShow(release.roomId(), release.question());
+            case HostRequest.ReleaseRuling release ->
+                state.isPartOfShow(release.roomId(), release.question()) && !isVoidedWithoutRanking(release);
             default -> false;
         };
+    }
+
+    /** The show's root may have lost such a question, and then cannot release it. */
+    private boolean isVoidedWithoutRanking(HostRequest.ReleaseRuling release) {
+        ShowVerdict verdict = state.getArchive().getShows().findVerdict(release.roomId(), release.question());
+        return verdict != null && verdict.isVoidedWithoutRanking();
     }
 
     /** Lets a show's rooms get its verdicts before the reply, so that the host's next request finds them there, and before its deletion. */

@@ -106,6 +106,11 @@ final class LostShowDetector {
         ShowRuling ruling = new ShowRuling(
                 ShowDigest.addDigest(summary, List.of()), evidence, List.of(), null, 0, List.of(), 0, null);
         ShowVerdict earlier = findVerdict(seal);
+        // A room's own routes show the correct choices, so it awaits the host's release. A partition has no routes.
+        boolean released = !requireNonNull(seal.show()).onRelease() || RoomIds.isPartition(roomId);
+        if (!released && earlier != null && earlier.isVoidedWithoutRanking()) {
+            return;
+        }
         // A verdict that the host has not released stays secret.
         applyVerdict.accept(
                 new ShowPart(id.roomId(), id.question(), List.of(roomId)),
@@ -116,6 +121,6 @@ final class LostShowDetector {
                         null,
                         false,
                         List.of(),
-                        true));
+                        released));
     }
 }

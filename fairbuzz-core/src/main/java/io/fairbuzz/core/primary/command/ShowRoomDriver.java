@@ -37,6 +37,7 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
     private final Map<QuestionId, Long> expiryTimes = new HashMap<>();
     private final TimerQueue.Timer expiryTimer;
     private final LostShowDetector lostShows;
+    private final RegradeBatcher regrades;
 
     /** What the connections are owed for the verdict that is being applied. */
     private final Queue<Runnable> publications = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
         this.context = context;
         this.expiryTimer = context.timers().createTimer(this::dropExpiredRounds);
         this.lostShows = new LostShowDetector(context, (part, verdict) -> applyVerdict(part, verdict, () -> {}));
+        this.regrades = new RegradeBatcher(context.environment(), this::commitVerdict);
         context.state().getShowParts().setListener(this);
     }
 
@@ -87,6 +89,10 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
 
     @Override
     public void applyVerdict(ShowPart part, ShowVerdict verdict, Runnable onCommitted) {
+        regrades.applyVerdict(part, verdict, onCommitted);
+    }
+
+    private void commitVerdict(ShowPart part, ShowVerdict verdict, Runnable onCommitted) {
         context.pipeline().proposeRecord(new LogRecord.ApplyShowVerdict(part.roomIds(), verdict), _ -> {
             rounds.remove(new QuestionId(part.showId(), part.question()));
             while (!publications.isEmpty()) {

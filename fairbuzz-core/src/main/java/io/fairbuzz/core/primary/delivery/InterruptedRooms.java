@@ -5,7 +5,6 @@ import io.fairbuzz.core.archive.RosterStore;
 import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.ShardState;
-import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.ShowVerdict;
 import io.fairbuzz.core.primary.commit.CommitPipeline;
@@ -80,8 +79,7 @@ public final class InterruptedRooms {
         ShowVerdict verdict =
                 room == null ? null : state.getArchive().getShows().findVerdict(roomId, room.getLastRuled());
         // The void of a show's lost question may replace a ruling that these players have seen.
-        boolean mayReplaceRuling =
-                verdict != null && verdict.ruling().summary().closeReason() == CloseEvidence.Reason.VOIDED;
+        boolean mayReplaceRuling = verdict != null && verdict.isVoidedWithoutRanking();
         for (Recipient recipient : recipients) {
             if (room != null && !mayReplaceRuling) {
                 recipient.attachment().stream.flushIfFull();

@@ -63,7 +63,7 @@ record ShowFrames(
                                 .limit(ShowNotice.MAX_CHOICE_COUNT)
                                 .toList(),
                         roomVisible ? room.rankedCount() : ShowNotice.ABSENT,
-                        roomVisible ? room.winner() : null,
+                        roomVisible && !hidesGrading() ? room.winner() : null,
                         settings.scoring().points() != null),
                 Reveal.create(settings, show, ruling.choiceCounts()::stream),
                 settings.isGradedByHost());
@@ -74,9 +74,16 @@ record ShowFrames(
         PlayerOutcome graded = nearestGrader == null || roomOutcome.correct() == null
                 ? roomOutcome
                 : roomOutcome.withCorrect(nearestGrader.acceptsChoice(roomOutcome.choice()));
-        return graded.withRanks(
-                position <= verdict.ruling().summary().rankedCount() ? position : 0,
-                roomVisible ? roomOutcome.rank() : 0);
+        return (hidesGrading() ? roomOutcome.withCorrect(null) : graded)
+                .withRanks(
+                        position <= verdict.ruling().summary().rankedCount() ? position : 0,
+                        roomVisible ? roomOutcome.rank() : 0);
+    }
+
+    /** The room has graded its answers, but the show has voided the question unranked, and the host may ask it again. */
+    private boolean hidesGrading() {
+        return verdict.isVoidedWithoutRanking()
+                && results.getHeader().evidence().reason().hasRanking();
     }
 
     /** Returns null without judgements. */
