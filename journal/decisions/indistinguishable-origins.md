@@ -10,6 +10,14 @@ of this cluster, in which they must found. A longer wait only moves the bound. O
 them: a seed outside the founders, which is supported, or a one-time format command, which would add a step to every installation.
 A single founder at first did not wait, for a faster start. That was [a cost choice](review-of-replaced-tests-and-limits.md), so it now waits too.
 
+Three more inputs that need no new step were considered, and none was built:
+
+| Input | Why not |
+|---|---|
+| The control replica's watermark, which names the cluster | It outlasts no reboot or container, so it covers only a partition or a stopped control group on running machines. A deliberate reset with the same keys would need a new step |
+| A marker beside the configuration | The systemd unit and the chart mount that directory read-only, and a new machine gets a fresh copy |
+| The age of the peer authority | It can only lengthen the wait, because a first start may follow `cluster init` by weeks |
+
 **A foreign file from before 0.4.0.** A replica now [lists its untagged log segments](../bugs/foreign-log-file.md) at its first start, and refuses any other later.
 A file that was exchanged before that start has no owner tag. Clusters with equal node IDs write such files with equal names, terms and
 member lists, and their other records are arbitrary user data. So the same bytes could be the node's own. Refusing untagged files would refuse the data of 0.1.0 to 0.3.0.

@@ -23,4 +23,7 @@ These figures are computed, not measured.
 cluster already answered 410 for every shard that it lacks. After a recovery of the control group, every absent shard now gets 503
 `data_may_be_lost`, also a mistyped one; before, only those below the next ID did.
 
+**Left to try.** A shared shard ID skips events only because each new shard's feed starts at 0. A random first position in the new shards of a restored cluster would
+multiply the two probabilities above. It needs a new log record, and a position above 2^40 must no longer imply a restored event (`FeedItem.mayLackJudgements`). Not built.
+
 **Tests.** `HistoryOffsetsTest`, `ControlRecoveryTest`, `RecoveryPlanTest`, `RestoreHistoryIT`.

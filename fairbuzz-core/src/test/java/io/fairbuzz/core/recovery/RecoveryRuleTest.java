@@ -222,6 +222,34 @@ class RecoveryRuleTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void replicaThatIsCatchingUpConfirmsAProofOnlyWithACurrentDisk(boolean diskCurrent) {
+        List<String> members = parseNodes("abc");
+        ReplicaReport report = new ReplicaReport(
+                "b",
+                5,
+                new LogPosition(1, 5),
+                members,
+                List.of(),
+                List.of(),
+                members,
+                null,
+                Stage.CATCHING_UP,
+                false,
+                List.of(),
+                new Incarnations(1, Map.of("a", 7L)),
+                0,
+                List.of(),
+                diskCurrent,
+                Map.of());
+        RecoveryRule rule = new RecoveryRule("a", members);
+        rule.addDiskProof(new DiskProof(List.of(7L), List.of()));
+
+        assertThat(rule.evaluateRound(createReport("a", 5, "abc"), List.of(report), true))
+                .isEqualTo(diskCurrent);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "a, abc, '', '', false",
         "a, abc, bc, '', false",
