@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.stream.SessionIdentity;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RejoinTest {
     final ShardFixture shard = new ShardFixture();
 
-    @Test
-    void reconnectGetsEveryRulingSinceTheLastResponse() {
+    /** The longer outage releases the seat. */
+    @ParameterizedTest
+    @ValueSource(ints = {30_000, 400_000})
+    void reconnectGetsEveryRulingSinceTheLastResponse(int outageMillis) {
         var original = shard.joinPlayer(shard.gatewayA, "player");
         for (int question = 1; question <= 2; question++) {
             shard.openQuestion(question, 1000);
@@ -20,9 +24,10 @@ class RejoinTest {
         original.session.onClosed(false);
         shard.joinPlayer(shard.gatewayB, "other");
         shard.openQuestion(3, 100);
-        shard.advanceMillis(30_000);
+        shard.advanceMillis(outageMillis);
 
         assertThat(shard.joinPlayer(shard.gatewayB, "player").frames)
+                .filteredOn(frame -> outageMillis == 30_000 || !frame.startsWith("recap"))
                 .containsExactly("welcome", "ruling 2 winner=player RANKED", "ruling 3 winner=null NO_ANSWER");
     }
 

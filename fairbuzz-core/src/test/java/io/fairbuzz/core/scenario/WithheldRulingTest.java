@@ -8,6 +8,7 @@ import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.RoomMetadata;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.QuestionId;
@@ -119,6 +120,19 @@ class WithheldRulingTest {
 
         advanceTo(2000 + WINDOW_MILLIS + 15);
         assertThat(ana.frames).endsWith("ruling 1 winner=ana RANKED");
+    }
+
+    @Test
+    void primaryWithAnOlderClusterMapReleasesOnceItHasTheCurrentOne() {
+        playQuestion(WINDOW_MILLIS);
+        shard.protocolVersion = NodeProtocol.VERSION_4;
+        shard.failOver();
+        advanceTo(WINDOW_MILLIS + 500);
+
+        shard.protocolVersion = NodeProtocol.VERSION_6;
+        shard.advanceMillis(200);
+
+        assertThat(ana.frames).contains("ruling 1 winner=ana RANKED");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.fairbuzz.core.primary.command;
 
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.QuestionId;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * how soon that can be. See journal/decisions/withheld-rulings.md.
  */
 final class RulingReleaser {
+    private static final long MAP_POLL_INTERVAL_MICROS = 100_000;
+
     private final ShardState state;
     private final RoomTable rooms;
     private final CommitPipeline pipeline;
@@ -192,6 +195,11 @@ final class RulingReleaser {
     }
 
     private void proposeRelease(String roomId, int question) {
+        if (environment.getProtocolVersion() < NodeProtocol.VERSION_5) {
+            // This node's cluster map is older than the opening.
+            scheduleRelease(roomId, question, clock.readClock() + MAP_POLL_INTERVAL_MICROS);
+            return;
+        }
         pipeline.proposeRecord(new LogRecord.ReleaseRuling(roomId, question), effective -> {
             if (effective && state.findOpenQuestion(roomId, question) == null) {
                 publishRuling(roomId, question);

@@ -158,7 +158,7 @@ public final class RulingReplay {
      */
     private int findFirstUnconfirmedRuling(Recipient player, Attachment attachment, int lastQuestion) {
         int receivedRuling = Math.max(attachment.knownRuling, attachment.confirmedRuling);
-        int minQuestion = attachment.startsSession
+        int minQuestion = attachment.startsSession && !attachment.joinedWithoutSeat
                 ? lastQuestion
                 : Math.max(Math.max(1, receivedRuling), lastQuestion - MAX_MISSED_RULING_COUNT);
         int question = lastQuestion;

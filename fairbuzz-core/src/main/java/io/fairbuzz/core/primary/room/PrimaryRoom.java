@@ -292,6 +292,7 @@ public final class PrimaryRoom {
                 : DisconnectReason.TOKEN_EXPIRED;
         attachment.startsSession = !join.welcomed()
                 && (seated == null || seated.sessionHash != join.identity().sessionHash());
+        attachment.joinedWithoutSeat = seated == null && !join.identity().spectator();
         if (refusal != null) {
             boolean mayRetry = refusal == DisconnectReason.DRAINING
                     || (refusal == DisconnectReason.TOKEN_EXPIRED

@@ -29,6 +29,9 @@ public final class Attachment extends ConnectionState {
     /** Whether this is the first connection of its session, as after a reload. */
     public boolean startsSession;
 
+    /** Whether the join found no seat. A released seat's session is unknown, so this connection may continue it. */
+    public boolean joinedWithoutSeat;
+
     /** Whether this standby became a main connection after its welcome on this stream. */
     public boolean promotedAfterWelcome;
 
