@@ -15,6 +15,7 @@ import io.fairbuzz.server.api.calls.RevealBound;
 import io.fairbuzz.server.api.calls.ShardCalls;
 import io.fairbuzz.server.api.calls.ShardOpener;
 import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Cancellation;
 import io.fairbuzz.server.api.http.Responses;
 import io.fairbuzz.server.api.http.Route;
 import io.fairbuzz.server.api.json.RequestDecoder;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens one question in many rooms, with one request to each shard unless a room must wait. */
 final class BulkOpeningRoutes {
@@ -52,12 +54,38 @@ final class BulkOpeningRoutes {
         request.requireRooms(Stream.concat(opening.questions().stream(), opening.otherQuestions().stream())
                 .map(QuestionId::roomId)
                 .toList());
-        Map<Integer, List<QuestionId>> questionsByShard = groupByShard(opening.questions().stream());
-        FencedWrites.checkTokenScope(request, questionsByShard.size());
-        RevealBound bound = withholdsRulings(opening) ? createBound(opening) : null;
+        FencedWrites.checkTokenScope(
+                request, groupByShard(opening.questions().stream()).size());
+        long startNanos = System.nanoTime();
+        if (!withholdsRulings(opening)) {
+            return openInShards(request, opening, null, startNanos);
+        }
+        Cancellation cancellation = Cancellation.getCurrent();
+        return awaitLinkedRoom(opening, cancellation, startNanos)
+                .thenCompose(
+                        bound -> cancellation.callAsCurrent(() -> openInShards(request, opening, bound, startNanos)));
+    }
+
+    /**
+     * The other requests of a split opening survey only the linked rooms, and would not learn of a room that opens before
+     * all of them. So no room opens while each of them waits for a release.
+     */
+    private CompletableFuture<RevealBound> awaitLinkedRoom(
+            RequestDecoder.BulkOpening opening, Cancellation cancellation, long startNanos) {
+        RevealBound bound = createBound(opening);
+        return bound.listRulingsIfAllWait(opening.otherQuestions())
+                .thenCompose(withheld -> withheld.isEmpty()
+                        ? CompletableFuture.completedFuture(bound)
+                        : shards.getWaiter()
+                                .requireAnyRelease(withheld, cancellation, startNanos)
+                                .thenApplyAsync(_ -> createBound(opening), workers));
+    }
+
+    private CompletableFuture<FullHttpResponse> openInShards(
+            ApiRequest request, RequestDecoder.BulkOpening opening, @Nullable RevealBound bound, long startNanos) {
         Map<QuestionId, BulkOpenResult> results = new ConcurrentHashMap<>();
-        CompletableFuture<?>[] calls = questionsByShard.entrySet().stream()
-                .map(entry -> new ShardOpener(shards, request, entry.getKey(), opening, bound, results)
+        CompletableFuture<?>[] calls = groupByShard(opening.questions().stream()).entrySet().stream()
+                .map(entry -> new ShardOpener(shards, request, entry.getKey(), opening, bound, results, startNanos)
                         .openRooms(entry.getValue()))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(calls)

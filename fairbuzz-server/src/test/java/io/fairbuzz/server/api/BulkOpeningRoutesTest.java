@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +36,7 @@ class BulkOpeningRoutesTest {
     private final Set<String> busyRoomIds = ConcurrentHashMap.newKeySet();
     private final List<List<String>> openedRoomIds = new CopyOnWriteArrayList<>();
     private final Map<QuestionId, Long> revealTimes = new ConcurrentHashMap<>();
+    private List<QuestionId> linkedQuestions = List.of();
     private volatile long secretMicros = 600_000_000;
 
     @BeforeEach
@@ -54,6 +54,23 @@ class BulkOpeningRoutesTest {
 
         assertThat(statuses).containsExactly(201, 201, 201);
         assertThat(openedRoomIds).containsExactly(List.of(PUNCTUAL), List.of(LATE), List.of(LATER));
+    }
+
+    @Test
+    void splitOpeningWaitsOnlyWhileEveryLinkedRoomDoes() throws Exception {
+        withheld.addAll(List.of(new QuestionId(LATE, 1), new QuestionId(LATER, 1)));
+        linkedQuestions = List.of(new QuestionId(LATE, 2), new QuestionId(LATER, 2));
+        server.shard = request -> {
+            if (request instanceof HostRequest.GetWithheldRulings && openedRoomIds.isEmpty()) {
+                withheld.remove(new QuestionId(LATE, 1));
+            }
+            if (request instanceof HostRequest.OpenQuestions) {
+                assertThat(withheld).containsExactly(new QuestionId(LATER, 1));
+            }
+            return completedFuture(serveRequest(request));
+        };
+
+        assertThat(openQuestions(new QuestionId(PUNCTUAL, 2))).containsExactly(201);
     }
 
     @Test
@@ -84,16 +101,24 @@ class BulkOpeningRoutesTest {
     }
 
     private List<Integer> openQuestions(QuestionId... questions) throws Exception {
-        var rooms = Stream.of(questions)
-                .map(id -> Map.of("room_id", id.roomId(), "question", id.question()))
-                .toList();
-        String body = HostJson.MAPPER.writeValueAsString(
-                Map.of("rooms", rooms, "body", Map.of("prompt", "?", "correct_choices", List.of("b"))));
+        String body = HostJson.MAPPER.writeValueAsString(Map.of(
+                "rooms",
+                describeRooms(List.of(questions)),
+                "other_rooms",
+                describeRooms(linkedQuestions),
+                "body",
+                Map.of("prompt", "?", "correct_choices", List.of("b"))));
         return HostJson.MAPPER
                 .readValue(server.call("POST", "/v1/questions", body).body(), BulkOpenResponse.class)
                 .results()
                 .stream()
                 .map(BulkOpenResult::status)
+                .toList();
+    }
+
+    private static List<Map<String, Object>> describeRooms(List<QuestionId> questions) {
+        return questions.stream()
+                .map(id -> Map.<String, Object>of("room_id", id.roomId(), "question", id.question()))
                 .toList();
     }
 

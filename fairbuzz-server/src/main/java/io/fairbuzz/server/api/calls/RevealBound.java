@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ public final class RevealBound {
     private final BiFunction<Integer, PrepareOpenings, CompletableFuture<HostReply>> callShard;
     private final long knownEarliestAt;
     private final Map<Integer, CompletableFuture<Report>> firstReportsByShard;
+
+    /** The rulings that named rooms waited for in any survey. */
+    private final Set<QuestionId> withheldRulings = ConcurrentHashMap.newKeySet();
 
     /** The latest result of all surveys so far. */
     private CompletableFuture<Long> surveyedEarliestAt;
@@ -90,6 +94,14 @@ public final class RevealBound {
         // The shard may have another primary, with another clock.
         return convertEarliestTime(requestReport(
                 shard, Objects.requireNonNull(requestsByShard.get(shard)).retainQuestions(_ -> false)));
+    }
+
+    /** Returns the withheld rulings that {@code questions} wait for, once the survey has ended, or none unless all of them wait. */
+    public CompletableFuture<List<QuestionId>> listRulingsIfAllWait(List<QuestionId> questions) {
+        List<QuestionId> previous = questions.stream()
+                .map(id -> new QuestionId(id.roomId(), id.question() - 1))
+                .toList();
+        return getEarliestTime().thenApply(_ -> withheldRulings.containsAll(previous) ? previous : List.of());
     }
 
     /** Call when a room has the question. No later survey can then have a later result. */
@@ -142,6 +154,7 @@ public final class RevealBound {
     private CompletableFuture<Report> requestReport(int shard, PrepareOpenings request, long firstSentAt) {
         return callShard.apply(shard, request).thenCompose(reply -> {
             if (reply instanceof HostReply.WithheldRulings(List<QuestionId> withheld)) {
+                withheldRulings.addAll(withheld);
                 Set<QuestionId> blocked = WithheldRulingWaiter.collectNextQuestions(withheld);
                 return requestReport(shard, request.retainQuestions(id -> !blocked.contains(id)), firstSentAt);
             }

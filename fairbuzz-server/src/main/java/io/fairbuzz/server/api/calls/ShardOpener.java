@@ -31,16 +31,17 @@ public final class ShardOpener {
     private final @Nullable RevealBound bound;
     private final Map<QuestionId, BulkOpenResult> results;
     private final Cancellation cancellation = Cancellation.getCurrent();
-    private final long startNanos = System.nanoTime();
+    private final long startNanos;
 
     /** The withheld rulings that rooms wait for. Only one step runs at a time. */
     private final List<QuestionId> awaitedRulings = new ArrayList<>();
 
     /**
-     * Must be called on the thread of the request's handler.
+     * Must be called with the request's {@link Cancellation} as the current one.
      *
      * @param bound null if the rulings are not withheld
      * @param results receives the result of each room; must be thread-safe
+     * @param startNanos when the request's wait for releases started
      */
     public ShardOpener(
             ShardCalls shards,
@@ -48,13 +49,15 @@ public final class ShardOpener {
             int shard,
             RequestDecoder.BulkOpening opening,
             @Nullable RevealBound bound,
-            Map<QuestionId, BulkOpenResult> results) {
+            Map<QuestionId, BulkOpenResult> results,
+            long startNanos) {
         this.shards = shards;
         this.request = request;
         this.shard = shard;
         this.opening = opening;
         this.bound = bound;
         this.results = results;
+        this.startNanos = startNanos;
     }
 
     /** Completes once each of {@code questions} has its result. */

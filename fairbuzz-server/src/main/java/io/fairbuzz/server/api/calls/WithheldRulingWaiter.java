@@ -55,13 +55,27 @@ public record WithheldRulingWaiter(
         return cancellation
                 .callAsCurrent(command)
                 .thenCompose(reply -> reply instanceof HostReply.WithheldRulings(List<QuestionId> blocking)
-                        ? awaitAnyRelease(blocking, cancellation, startNanos).thenCompose(released -> {
-                            if (released.isEmpty()) {
-                                throw createTimeoutError(blocking.getFirst());
-                            }
-                            return sendAfterReleases(command, cancellation, startNanos);
-                        })
+                        ? requireAnyRelease(blocking, cancellation, startNanos)
+                                .thenCompose(_ -> sendAfterReleases(command, cancellation, startNanos))
                         : completedFuture(reply));
+    }
+
+    /** Like {@link #awaitAnyRelease}, for {@code questions} of any shards. Fails instead of returning none. */
+    public CompletableFuture<Void> requireAnyRelease(
+            List<QuestionId> questions, Cancellation cancellation, long startNanos) {
+        CompletableFuture<?>[] waits =
+                questions.stream()
+                        .collect(Collectors.groupingBy(id -> RoomIds.parseShard(id.roomId())))
+                        .values()
+                        .stream()
+                        .map(group -> awaitAnyRelease(group, cancellation, startNanos)
+                                .thenAccept(released -> {
+                                    if (released.isEmpty()) {
+                                        throw createTimeoutError(group.getFirst());
+                                    }
+                                }))
+                        .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.anyOf(waits).thenRun(() -> {});
     }
 
     /**
