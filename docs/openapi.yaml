@@ -2051,6 +2051,7 @@ components:
         winner_flags: {$ref: "#/components/schemas/Flags"}
         winner_verified: {type: boolean}
         close_reason: {$ref: "#/components/schemas/CloseReason"}
+        show_id: {type: string, description: "Marks a room's part of a show's question, whose winner is only the room's."}
     ClusterStatus:
       type: object
       required: [cluster_id, protocol_version, questions_can_run, cached, cache_age_ms, map_version, replication_factor,

@@ -150,7 +150,7 @@
 
 /**
  * @typedef {QuestionId & {winner: string | null, digest: string, winner_flags?: string[], winner_verified?: boolean,
- *   close_reason?: string}} FeedEntry
+ *   close_reason?: string, show_id?: string}} FeedEntry
  */
 
 /** @typedef {{rulings: FeedEntry[], cursor: string, archived_position?: number}} FeedPage */

@@ -9,6 +9,7 @@ import io.fairbuzz.client.host.HostClient;
 import io.fairbuzz.client.host.ShowClient;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.protocol.cluster.BackupCheckpoint;
+import io.fairbuzz.protocol.host.FeedEntry;
 import io.fairbuzz.protocol.host.FeedEvent;
 import io.fairbuzz.protocol.host.OpenedQuestion;
 import io.fairbuzz.protocol.host.PlayerGrant;
@@ -122,6 +123,12 @@ class ShowApiIT extends QuizFixture {
                 .extracting(FeedEvent::type, FeedEvent::winner)
                 .containsExactly(
                         tuple("show_ruling", "winner"), tuple("show_judgement", successor), tuple("show_closed", null));
+        assertThat(reader.readFeed(Integer.toString(RoomIds.parseShard(roomId)), null, 0, 10_000)
+                        .get()
+                        .rulings())
+                .filteredOn(entry -> entry.roomId().equals(roomId))
+                .last()
+                .returns(showId, FeedEntry::showId);
         assertThat(host.getRoom(roomId).get().closed()).isFalse();
     }
 

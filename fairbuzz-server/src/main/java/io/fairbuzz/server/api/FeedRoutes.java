@@ -216,7 +216,9 @@ final class FeedRoutes {
     }
 
     private static FeedEntry describeRuling(ListedEvent event) {
-        RulingSummary ruling = requireNonNull(event.ruling()).summary();
+        RulingHeader header = requireNonNull(event.ruling());
+        RulingSummary ruling = header.summary();
+        ShowLink link = header.show();
         if (ruling.closeReason() == null) {
             return new FeedEntry(ruling.roomId(), ruling.question(), ruling.winner(), ruling.digest());
         }
@@ -227,7 +229,8 @@ final class FeedRoutes {
                 ruling.digest(),
                 requireNonNull(event.outcome()).getWinnerFlags(),
                 ruling.winnerVerified(),
-                Responses.getPublicName(ruling.closeReason()));
+                Responses.getPublicName(ruling.closeReason()),
+                link == null ? null : link.showId());
     }
 
     /**
