@@ -1,3 +1,4 @@
+import { awaitsGrading } from './answer-key.js';
 import { isDisqualified } from './evidence-text.js';
 import { MAX_PAGE_SIZE } from './paging.js';
 import { getQuestionText } from './result-text.js';
@@ -31,5 +32,6 @@ function getResult({ player_id: playerId, status, correct }, state) {
   if (isDisqualified(playerId, state)) return 'disqualified';
   if (state.outcome?.winner === playerId) return 'won';
   if (status !== 'ranked' || typeof correct !== 'boolean') return status;
+  if (awaitsGrading(state)) return 'not_graded';
   return correct ? 'correct' : 'wrong';
 }

@@ -44,8 +44,10 @@ export class QuestionForm {
     this.#onOpened = onOpened;
     this.#mediaForm = new MediaForm(context, () => showError(undefined, this.#alert));
     this.#opener = new QuestionOpener(context, ({ question, draft, body }) => {
-      saveTabValue(this.#comparedQuestionName, question);
       showError(undefined, this.#alert);
+      // A refresh that overtook the reply has removed the draft, and an equal one is another question.
+      if (question <= loadTabValue(this.#comparedQuestionName)) return;
+      saveTabValue(this.#comparedQuestionName, question);
       // On a slow link, the host may already have typed the next question over it.
       this.#draftList.removeDraft((other) => hasSameContent(other, draft));
       this.#mediaForm.clearUsedFile(body.prompt);
@@ -85,6 +87,7 @@ export class QuestionForm {
     if (after < lastQuestion) {
       for await (const { question, body } of client.listQuestions(roomId, { after: after || undefined })) {
         if (!body || question > lastQuestion || question <= loadComparedQuestion()) continue;
+        saveTabValue(this.#comparedQuestionName, question);
         this.#draftList.removeDraft((draft) => hasPrompt(draft, body.prompt));
         this.#mediaForm.clearUsedFile(body.prompt);
       }

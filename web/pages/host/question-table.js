@@ -91,7 +91,7 @@ export function createQuestionRows(drafts) {
       kind: KEYWORDS.kind[draft.kind][0],
       mode: KEYWORDS.mode[draft.mode][0],
       publish: KEYWORDS.publish[draft.publish][0],
-      correct: draft.kind === 'choices' ? correctTexts.join('\n') : draft.answers,
+      correct: draft.kind === 'choices' ? correctTexts.join('\n') : draft.answers.replaceAll('|', '\\|'),
     };
     return [
       ...Object.keys(columns).map((column) => Reflect.get(cells, column)),
@@ -152,7 +152,10 @@ function parseRow(row, usesPositions) {
       text: row.text,
       kind,
       choices: kind === 'choices' ? markCorrectChoices(row, usesPositions) : [],
-      answers: kind === 'choices' ? '' : splitLines(row.correct.replaceAll(/ *\| */g, '\n')).join('\n'),
+      answers:
+        kind === 'choices'
+          ? ''
+          : splitLines(row.correct.replaceAll(/ *(?<!\\)\| */g, '\n').replaceAll('\\|', '|')).join('\n'),
       window_s: parseSeconds(row.window_s) ?? (kind === 'choices' ? DEFAULT_DRAFT.window_s : TYPED_WINDOW_S),
       mode: parseKeyword(row, 'mode') ?? DEFAULT_DRAFT.mode,
       win_points: parsePoints(row, 'win_points'),

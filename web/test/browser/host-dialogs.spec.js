@@ -70,8 +70,9 @@ test('the grading dialog rejects an unticked spelling that the server would equa
     { playerId: 'Ada', reactionMs: 0, choice: 'ano' },
     { playerId: 'Bo', reactionMs: 1, choice: 'año', delayMs: 20 },
   ]);
-  await room.openQuestion({ prompt: { text: 'Year?', input: 'text' }, grading: 'host' });
+  await room.openQuestion({ prompt: { text: 'Year?', input: 'text' }, grading: 'host', points: { win: 1 } });
   await host.openRoom(room.getHostUrl());
+  expect(await host.downloadFile('Download all answers')).toContain('Bo,año,1,not_graded');
   await host.clickButton('Grade the answers');
   await host.dialog.getByLabel('año').check();
   await host.clickButton('Grade');

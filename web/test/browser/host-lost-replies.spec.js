@@ -152,3 +152,27 @@ test('repeating "Create room" after a lost reply creates one room', async ({ hos
   await page.getByRole('link', { name: 'All rooms' }).click();
   await expect(page.locator('#rooms').getByRole('link', { name })).toHaveCount(1);
 });
+
+test('an opening whose reply follows a refresh removes only one of two equal drafts', async ({ host, page, room }) => {
+  await host.openRoom(room.getHostUrl());
+  await host.importQuestions('Question\nSame\nSame\nSecond last\nLast');
+  await expect(host.drafts).toHaveCount(4);
+  await page.evaluate(() => {
+    const sendRequest = fetch;
+    const release = new Promise((resolve) => Reflect.set(window, 'releaseReplies', resolve));
+    window.fetch = async (url, options) => {
+      const response = await sendRequest(url, options);
+      if (options?.method === 'PUT') await release;
+      return response;
+    };
+  });
+  await host.clickButton('Open question');
+  await host.clickButton('Open anyway');
+  await expect(host.drafts).toHaveCount(3);
+
+  await page.evaluate(() => Reflect.get(window, 'releaseReplies')());
+
+  await expect(host.verdict).toContainText('No winner');
+  await expect(page.locator('#open-question')).toBeEnabled();
+  await expect(host.drafts).toHaveText([/Same/, /Second last/, /Last/]);
+});

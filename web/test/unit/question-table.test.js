@@ -86,7 +86,7 @@ test('reads back what it writes', () => {
   /** @type {import('../../pages/host/question-draft.js').QuestionDraft[]} */
   const drafts = [
     { ...DEFAULT_DRAFT, choices, mode: 'fastest', speed_points: '500', publish: 'on_release' },
-    { ...DEFAULT_DRAFT, kind: 'text', text: 'Two\nlines', answers: 'a\nb', window_s: '0.5' },
+    { ...DEFAULT_DRAFT, kind: 'text', text: 'Two\nlines', answers: 'a\n|x|\na \\| b', window_s: '0.5' },
     { ...DEFAULT_DRAFT, kind: 'nearest', answers: '-3,5' },
     { ...DEFAULT_DRAFT, kind: 'host' },
   ];
