@@ -126,7 +126,6 @@ test('closes a hedged connection after two pings between questions, and not duri
 
 test('reads queued frames before it times out a connection after the page was frozen', (context) => {
   // The first dial's backoff then expires directly after the periodic check.
-  context.mock.method(Math, 'random', () => 1);
   const browser = new FakeBrowser(context);
   const { socket, events } = browser.joinPlayer({ nextMs: 2000 });
   browser.monotonicMs += 20_000;
@@ -243,7 +242,6 @@ test('reports an exception from the WebSocket constructor and joins the next end
 
 test('an outage causes few handshakes, and a successful probe is followed by one at once', async (context) => {
   const browser = new FakeBrowser(context);
-  context.mock.method(Math, 'random', () => 1);
   const { player } = browser.joinPlayer({ endpoints: [ENDPOINTS[0]], discoverEndpoints: false });
   const runOutage = async (/** @type {number} */ durationMs, /** @type {number} */ probeStatus) => {
     for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {

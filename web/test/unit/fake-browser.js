@@ -120,6 +120,9 @@ export class FakeBrowser {
     context.mock.method(performance, 'now', () => this.monotonicMs);
     context.mock.getter(performance, 'timeOrigin', () => this.timeOriginMs);
     context.mock.method(Date, 'now', () => this.monotonicMs + this.wallClockOffsetMs);
+    // Each jitter is then the longest one, and IDs still differ.
+    let randomCount = 0;
+    context.mock.method(Math, 'random', () => 1 - ++randomCount / 2 ** 32);
     const { sockets } = this;
     Object.defineProperty(globalThis, 'navigator', { value: { connection: this.network }, configurable: true });
     Object.assign(globalThis, {

@@ -35,7 +35,6 @@ class ScenarioRunner {
    * @param {boolean} isReload
    */
   constructor(context, endpoints, standby, isReload) {
-    context.mock.method(Math, 'random', () => 1);
     this.endpoints = endpoints;
     this.browser = new FakeBrowser(context);
     // The seat of another player must not make a first join a reload.
