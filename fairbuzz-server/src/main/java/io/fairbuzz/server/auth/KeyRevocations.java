@@ -59,10 +59,17 @@ final class KeyRevocations {
         Set<String> readableKeys = new HashSet<>(writableKeys);
         readableKeys.addAll(selectKeys(keysByField, "read_only_api_keys"));
         readableKeys.addAll(selectKeys(keysByField, "secret"));
+        // Unlike a list's name, this one occurs once for each entry, so some entries may misspell it.
+        if (countOccurrences(text, "\"secret\"") < countOccurrences(text, "\"id\"")) {
+            keysByField.remove("secret");
+            readableKeys.addAll(selectKeys(keysByField, "secret"));
+        }
+        String syntax = removeSecrets(keys, text);
         Map<String, String> deletedKeys = new LinkedHashMap<>();
         keys.getApiKeysByPosition().forEach((position, key) -> {
             String field = position.substring(0, position.indexOf('['));
-            if (!(field.equals("api_keys") ? writableKeys : readableKeys).contains(key) && !isTruncated(text, field)) {
+            if (!(field.equals("api_keys") ? writableKeys : readableKeys).contains(key)
+                    && !isTruncated(syntax, field)) {
                 deletedKeys.put(position, key);
             }
         });
@@ -71,8 +78,41 @@ final class KeyRevocations {
 
     /** Returns whether {@code text} ends before the list {@code field} does. */
     private static boolean isTruncated(String text, String field) {
+        // The entries of "keys" have braces too, but within a list.
+        boolean hasEnd = text.contains("}")
+                && (countOccurrences(text, "}") >= countOccurrences(text, "{") || containsOutsideLists(text, '}'));
         int listStart = text.indexOf('"' + field + '"');
-        return !text.contains("}") && (listStart < 0 || text.indexOf(']', listStart) < 0);
+        return !hasEnd && (listStart < 0 || !containsOutsideLists(text.substring(listStart), ']'));
+    }
+
+    /** The bracket that closes a list is outside it. */
+    private static boolean containsOutsideLists(String text, char expected) {
+        int depth = 0;
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            depth += character == '[' ? 1 : character == ']' ? -1 : 0;
+            if (character == expected && depth <= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** An API key may contain brackets. Also removes the start of a key at which {@code text} ends. */
+    private static String removeSecrets(KeyFile keys, String text) {
+        String syntax = text;
+        for (String key : keys.getApiKeysByPosition().values()) {
+            syntax = syntax.replace(key, "");
+        }
+        int stringStart = syntax.lastIndexOf('"') + 1;
+        String tail = syntax.substring(stringStart);
+        boolean endsInKey = countOccurrences(syntax, "\"") % 2 == 1
+                && keys.getApiKeysByPosition().values().stream().anyMatch(key -> key.startsWith(tail));
+        return endsInKey ? syntax.substring(0, stringStart) : syntax;
+    }
+
+    private static int countOccurrences(String text, String part) {
+        return (text.length() - text.replace(part, "").length()) / part.length();
     }
 
     /** Returns each field of {@code text} with the API keys of {@code keys} among its values. */

@@ -422,6 +422,33 @@ class ClientSecurityTest {
     }
 
     @Test
+    void truncatedOrMisspelledFileRevokesNoScopedKey() throws IOException {
+        KeyFile previous = keys.addApiKey(new ApiKey("first", "f".repeat(32), List.of(Scope.HOST), "a"))
+                .addApiKey(new ApiKey("second", "]}s".repeat(11), List.of(Scope.HOST), null))
+                .addApiKey(new ApiKey("third", "t".repeat(32), List.of(Scope.JUDGE), null));
+        previous.write(keysFile);
+        String text = Files.readString(keysFile);
+
+        for (int length = 0; length < text.length(); length++) {
+            assertThat(KeyRevocations.findDeletedKeys(previous, text.substring(0, length))
+                            .orElse(Map.of()))
+                    .as("length=%d", length)
+                    .isEmpty();
+        }
+        assertThat(KeyRevocations.findDeletedKeys(previous, text.replaceFirst("\"secret\"", "\"secrets\"")))
+                .contains(Map.of());
+
+        String replaced = text.replace("t".repeat(32), "n".repeat(32));
+        for (String invalidText : List.of(
+                replaced.substring(0, replaced.lastIndexOf('}')),
+                replaced.replaceFirst("\\{", "{{"),
+                text.replace("t".repeat(32), "n".repeat(32) + "\", \"secret2\": \"" + "t".repeat(32)))) {
+            assertThat(KeyRevocations.findDeletedKeys(previous, invalidText).orElseThrow())
+                    .containsOnlyKeys("keys[2]");
+        }
+    }
+
+    @Test
     void revokedSecretStaysRevokedUnderAnotherId() throws IOException {
         ApiKey plain = keys.listApiKeys().getLast();
         security.setRevocationSource(() -> Map.of(plain.id(), ApiKey.hashSecret(plain.secret())));
