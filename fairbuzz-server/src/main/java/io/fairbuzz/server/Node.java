@@ -102,7 +102,10 @@ public final class Node implements AutoCloseable {
                 1,
                 NodeCapacity.MAX_SHARD_COUNT);
         maxConnectionCount = settings.getInt(
-                "client.max_connections", ClientPortOptions.computeDefaultMaxConnectionCount(), 1, Integer.MAX_VALUE);
+                "client.max_connections",
+                ClientPortOptions.computeDefaultMaxConnectionCount(shardCount * clusterConfig.replicationFactor()),
+                1,
+                Integer.MAX_VALUE);
         standbyEnabled = settings.getBoolean("client.offer_standby", true);
         shutdownTimeout = Duration.ofMillis(settings.getInt("node.shutdown_timeout_ms", 30_000, 0, 600_000));
         scaleDownFile = settings.findValue("node.scale_down_file", settings::resolvePath)

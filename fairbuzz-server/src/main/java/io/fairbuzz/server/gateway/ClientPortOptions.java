@@ -33,8 +33,8 @@ public record ClientPortOptions(
     }
 
     /** Returns the connection count that fits the heap and leaves file descriptors for storage and other nodes. */
-    public static int computeDefaultMaxConnectionCount() {
+    public static int computeDefaultMaxConnectionCount(int replicaCount) {
         long limit = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION;
-        return Math.clamp(Math.min(limit, FileDescriptorLimit.computeClientCount()), 1, Integer.MAX_VALUE);
+        return Math.clamp(Math.min(limit, FileDescriptorLimit.computeClientCount(replicaCount)), 1, Integer.MAX_VALUE);
     }
 }
