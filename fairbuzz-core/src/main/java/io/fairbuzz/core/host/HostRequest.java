@@ -758,6 +758,12 @@ public sealed interface HostRequest extends Encodable {
 
     /** Answered with {@link HostReply.Judged}, or with {@link HostReply.FencingTokenStale} if another judgement has taken the sequence number. */
     record DisqualifyInShow(String showId, int question, StoredJudgement judgement) implements SinceVersion6 {
+        /** Returns what the host has asked for, without the sequence number and the outcome that each attempt derives. */
+        public Judge toJudge() {
+            return new Judge(showId, question, judgement.playerId(), judgement.reason())
+                    .withRegrade(judgement.regrade());
+        }
+
         @Override
         public void write(BinaryWriter writer) {
             writer.writeByte(167).writeString(showId).writeNumber(question).writeValue(judgement);

@@ -132,8 +132,7 @@ public record RequestDescriptor(
                 createCommand(cancel.showId(), NEVER).withTarget("#" + cancel.question(), true);
             case HostRequest.ReleaseRuling release ->
                 createCommand(release.roomId(), new RestoreRule.IfInBackup(release.question()));
-            case HostRequest.DisqualifyInShow judge ->
-                createCommand(judge.showId(), new RestoreRule.IfInBackup(judge.question()));
+            case HostRequest.DisqualifyInShow judge -> of(judge.toJudge());
             case HostRequest.CloseRoom close ->
                 createCommand(close.roomId(), AFTER_IMPORT).withTarget("", true);
             case HostRequest.DeleteRoom delete ->

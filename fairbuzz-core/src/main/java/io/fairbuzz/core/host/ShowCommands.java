@@ -173,12 +173,7 @@ public final class ShowCommands {
     }
 
     private void disqualifyPlayer(HostRequest.DisqualifyInShow request, Consumer<HostReply> reply) {
-        HostRequest.Judge judge = new HostRequest.Judge(
-                        request.showId(),
-                        request.question(),
-                        request.judgement().playerId(),
-                        request.judgement().reason())
-                .withRegrade(request.judgement().regrade());
+        HostRequest.Judge judge = request.toJudge();
         commitUnlessAnswered(
                 new LogRecord.DisqualifyInShow(request.showId(), request.question(), request.judgement()),
                 () -> findDisqualificationReply(judge, request.judgement().sequence()),
@@ -191,7 +186,7 @@ public final class ShowCommands {
         List<StoredJudgement> earlier = state.getArchive().listJudgements(judge.roomId(), judge.question());
         if (root == null
                 || root.isClosed()
-                || judge.question() > root.getLastQuestion()
+                || judge.question() > roots.getLastQuestion(root)
                 || Judgements.findJudgement(earlier, judge.playerId(), judge.regrade()) != null) {
             return roomCommands.finishJudgement(judge, false);
         }

@@ -7,6 +7,7 @@ import io.fairbuzz.core.archive.WriteOutcomeStore;
 import io.fairbuzz.core.codec.BinaryWriter;
 import io.fairbuzz.core.codec.Sha256;
 import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.model.Regrade;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -56,6 +57,10 @@ public final class WriteDeduplicator {
         } else if (command instanceof HostRequest.SetJoinCode(String roomId, JoinCode code) && code != null) {
             // Each attempt draws its own code.
             writer.writeValue(new HostRequest.SetJoinCode(roomId, code.withCode("")));
+        } else if (command instanceof HostRequest.DisqualifyInShow judge) {
+            // A regrade's default grading is unknown before the question exists.
+            Regrade regrade = judge.judgement().regrade();
+            writer.writeValue(judge.toJudge().withRegrade(null)).writeNumber(regrade == null ? 0 : regrade.number());
         } else {
             writer.writeValue(command.withActor(null));
         }

@@ -145,8 +145,12 @@ public final class ShowResults {
         }
     }
 
+    /** An erasure has frozen the flag of the room's margin, which can be wider than the show's. */
     private ShowLeader createLeader(PlayerResult result) {
-        return new ShowLeader(createEntry(result), requireNonNull(result.judged()));
+        JudgedAnswer judged = requireNonNull(result.judged());
+        return new ShowLeader(
+                createEntry(result),
+                judged.evidence().isErased() && isFlagged(result.rank()) ? judged.withUnexplainedDelay(true) : judged);
     }
 
     private RankingEntry createEntry(PlayerResult result) {

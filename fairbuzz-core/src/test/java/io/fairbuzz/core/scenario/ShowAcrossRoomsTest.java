@@ -2,7 +2,9 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.host.HostReply;
+import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.AnswerKey;
 import io.fairbuzz.core.model.Grading;
 import java.util.List;
@@ -81,6 +83,42 @@ class ShowAcrossRoomsTest {
         assertThat(joined.frames)
                 .filteredOn(frame -> frame.startsWith("standings"))
                 .hasSize(2);
+    }
+
+    @Test
+    void erasedWinnerKeepsTheShowsFlagAfterARegrade() {
+        quiz.playQuestion(quiz.createSettings(Grading.EXACT, "a"), "a", "a", "b", "b");
+        assertThat(quiz.players.get("ben").ruling.winner().flags()).isNotEmpty();
+
+        quiz.show.submitRequest(new HostRequest.ErasePlayer(ShowFixture.EAST, "ana"));
+        shard.advanceMillis(1000);
+        quiz.regradeQuestion(1, 1, new AnswerKey(Grading.EXACT, List.of("a", "c")));
+
+        assertThat(quiz.getQuestion(1).ruling().outcome().winner().flags()).isNotEmpty();
+    }
+
+    @Test
+    void refusedJudgementStaysRefusedWithAnotherSequenceNumber() {
+        quiz.openQuestion(quiz.createSettings(Grading.EXACT, "a"), false, 0);
+        var refusal = new HostReply.Failure(HostReply.Reason.QUESTION_OPEN);
+        assertThat(submitDisqualification(0, "first")).isEqualTo(refusal);
+        quiz.sendAnswers("a", "a", "a", "a");
+
+        assertThat(submitDisqualification(1, "first")).isEqualTo(refusal);
+        assertThat(submitDisqualification(0, "second")).isInstanceOf(HostReply.FencingTokenStale.class);
+        assertThat(submitDisqualification(1, "second")).isInstanceOf(HostReply.Judged.class);
+        assertThat(((HostReply.Judged) submitDisqualification(0, "second")).retry())
+                .isTrue();
+    }
+
+    private HostReply submitDisqualification(int sequence, String idempotencyKey) {
+        var token = ((HostReply.FencingTokenIssued) quiz.show.submitRequest(new HostRequest.GetFencingToken())).token();
+        var outcome = sequence == 0 ? null : quiz.getQuestion(1).ruling().outcome();
+        var command = new HostRequest.DisqualifyInShow(
+                ShowFixture.SHOW, 1, new StoredJudgement(sequence, "dan", "reason", outcome));
+        var reply = shard.submitRequest(new HostRequest.Fenced(token, command, idempotencyKey));
+        shard.advanceMillis(200);
+        return reply.getNow(null);
     }
 
     private void answerOwnQuestion() {

@@ -45,6 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A show's questions, rulings, judgements and certificates. Every read passes through {@link #readQuestion}, which applies the key's view. */
 record ShowQuestionRoutes(
@@ -256,15 +257,19 @@ record ShowQuestionRoutes(
     }
 
     private CompletableFuture<FullHttpResponse> addJudgement(
-            ApiRequest request, String showId, Function<QuestionSettings, HostRequest.Judge> createJudgement) {
+            ApiRequest request,
+            String showId,
+            Function<@Nullable QuestionSettings, HostRequest.Judge> createJudgement) {
         int question = parseQuestion(request);
+        Cancellation cancellation = Cancellation.getCurrent();
         return service.getDefinition(showId)
-                .thenCompose(show -> results.addJudgement(
+                .thenCompose(show -> cancellation.callAsCurrent(() -> results.addJudgement(
+                        request,
                         show,
                         question,
                         body -> createJudgement
                                 .apply(body)
-                                .withActor(request.getKey().id())))
+                                .withActor(request.getKey().id()))))
                 .thenApply(judged -> createJudgementResponse(showId, question, judged, judged.retry()));
     }
 

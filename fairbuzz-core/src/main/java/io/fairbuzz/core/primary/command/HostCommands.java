@@ -224,14 +224,18 @@ public final class HostCommands {
                 Room room = state.findRoom(open.roomId());
                 yield room == null || open.question() > room.getLastQuestion();
             }
-            case HostRequest.Judge judge ->
-                Judgements.findJudgement(
-                                state.getArchive().listJudgements(judge.roomId(), judge.question()),
-                                judge.playerId(),
-                                judge.regrade())
-                        == null;
+            case HostRequest.Judge judge -> isNewJudgement(judge);
+            case HostRequest.DisqualifyInShow judge -> isNewJudgement(judge.toJudge());
             default -> true;
         };
+    }
+
+    private boolean isNewJudgement(HostRequest.Judge judge) {
+        return Judgements.findJudgement(
+                        state.getArchive().listJudgements(judge.roomId(), judge.question()),
+                        judge.playerId(),
+                        judge.regrade())
+                == null;
     }
 
     /** Takes one commit for each step of openings, so that other rooms do not wait while many large bodies are encoded. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests to shards. A {@link HostReply.Failure} fails the returned future with an {@link ApiException}. */
@@ -89,13 +90,28 @@ public final class ShardCalls {
         return waiter.sendAfterReleases(() -> submitFenced(request, command, part -> callRoom(roomId, part)));
     }
 
+    /** Like {@link #callFenced}, for a command that each attempt derives from the current state. */
+    public CompletableFuture<HostReply> callFencedDerived(
+            ApiRequest request, String roomId, Supplier<CompletableFuture<HostRequest>> deriveCommand) {
+        return submitAttempts(request, deriveCommand, part -> callRoom(roomId, part));
+    }
+
     private CompletableFuture<HostReply> submitFenced(
             ApiRequest request, HostRequest command, Function<HostRequest, CompletableFuture<HostReply>> sender) {
         HostRequest attributed = command.withActor(findActor(request));
+        return submitAttempts(request, () -> CompletableFuture.completedFuture(attributed), sender);
+    }
+
+    private CompletableFuture<HostReply> submitAttempts(
+            ApiRequest request,
+            Supplier<CompletableFuture<HostRequest>> commandSource,
+            Function<HostRequest, CompletableFuture<HostReply>> sender) {
         return createFencedWrites(sender)
                 .submitWrite(
                         request,
-                        (token, key) -> sender.apply(new HostRequest.Fenced(token, attributed, key))
+                        (token, key) -> commandSource
+                                .get()
+                                .thenCompose(command -> sender.apply(new HostRequest.Fenced(token, command, key)))
                                 .thenApply(reply -> reply instanceof HostReply.FencingTokenStale
                                         ? Optional.empty()
                                         : Optional.of(reply)));

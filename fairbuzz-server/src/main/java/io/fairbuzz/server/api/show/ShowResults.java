@@ -25,11 +25,13 @@ import io.fairbuzz.core.show.ShowRulings;
 import io.fairbuzz.server.api.calls.FanOutCalls;
 import io.fairbuzz.server.api.calls.ShardCalls;
 import io.fairbuzz.server.api.http.ApiException;
+import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Cancellation;
 import io.fairbuzz.server.api.http.ErrorCode;
 import io.fairbuzz.server.api.http.RequestDispatcher;
+import io.fairbuzz.server.api.rooms.RoomCreator;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -82,47 +84,56 @@ public record ShowResults(ShardCalls shards, Executor workers) {
     }
 
     /**
-     * Appends the disqualification or regrade that {@code createJudgement} returns for the question's body. Derives its sequence number and the outcome
-     * after it, and starts again if another judgement is committed first.
+     * Appends the disqualification or regrade that {@code createJudgement} returns for the question's body, which is null if the question does not
+     * exist. Starts again if another judgement is committed first. Must be called with the current {@link Cancellation} of {@code request}.
      */
     public CompletableFuture<HostReply.Judged> addJudgement(
-            ShowDefinition show, int question, Function<QuestionSettings, HostRequest.Judge> createJudgement) {
+            ApiRequest request,
+            ShowDefinition show,
+            int question,
+            Function<@Nullable QuestionSettings, HostRequest.Judge> createJudgement) {
+        return shards.callFencedDerived(
+                        request,
+                        show.showId(),
+                        () -> findQuestion(show, question)
+                                .thenComposeAsync(
+                                        listed -> deriveCommand(show, listed, createJudgement.apply(listed.body())),
+                                        workers))
+                .thenApply(HostReply.Judged.class::cast);
+    }
+
+    /** The result has no body if the question does not exist. */
+    private CompletableFuture<ListedQuestion> findQuestion(ShowDefinition show, int question) {
         return shards.callRoom(show.showId(), new HostRequest.GetShowQuestion(show.showId(), question, 0))
-                .thenComposeAsync(
-                        reply -> {
-                            ListedQuestion listed = ((HostReply.ShowQuestion) reply).listed();
-                            JudgedRuling judged = listed.ruling();
-                            if (judged == null) {
-                                throw ShardCalls.createRoomError(HostReply.Reason.QUESTION_OPEN, show.showId());
-                            }
-                            HostRequest.Judge judge = createJudgement.apply(requireNonNull(listed.body()));
-                            StoredJudgement earlier =
-                                    Judgements.findJudgement(judged.judgements(), judge.playerId(), judge.regrade());
-                            if (earlier != null && Objects.equals(earlier.regrade(), judge.regrade())) {
-                                return completedFuture(new HostReply.Judged(
-                                        true, earlier, judged.header().summary().digest()));
-                            }
-                            StoredJudgement judgement = new StoredJudgement(
-                                    judged.judgements().size() + 1,
-                                    judge.playerId(),
-                                    judge.reason(),
-                                    null,
-                                    new Attribution(judge.actor(), 0),
-                                    judge.regrade());
-                            CompletableFuture<?> participation = judge.playerId() == null
-                                    ? completedFuture(null)
-                                    : locateAnswer(show, question, judge.playerId(), null);
-                            return participation
-                                    .thenCompose(_ -> findOutcomeAfter(show, listed, judgement))
-                                    .thenCompose(outcome -> shards.callRoom(
-                                            show.showId(),
-                                            new HostRequest.DisqualifyInShow(
-                                                    show.showId(), question, judgement.withOutcome(outcome))))
-                                    .thenCompose(result -> result instanceof HostReply.Judged committed
-                                            ? completedFuture(committed)
-                                            : addJudgement(show, question, createJudgement));
-                        },
-                        workers);
+                .thenApply(reply -> ((HostReply.ShowQuestion) reply).listed())
+                .exceptionallyCompose(failure -> RoomCreator.hasCode(failure, ErrorCode.QUESTION_NOT_FOUND)
+                        ? completedFuture(new ListedQuestion(question, null, null, null, false))
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * Derives the sequence number and the outcome after {@code judge}. A repetition or a premature judgement gets the sequence number 0, which
+     * is never appended. The root answers it, because it remembers the refusals of idempotency keys.
+     */
+    private CompletableFuture<HostRequest> deriveCommand(
+            ShowDefinition show, ListedQuestion listed, HostRequest.Judge judge) {
+        JudgedRuling judged = listed.ruling();
+        int sequence = judged == null
+                        || Judgements.findJudgement(judged.judgements(), judge.playerId(), judge.regrade()) != null
+                ? 0
+                : judged.judgements().size() + 1;
+        StoredJudgement judgement = new StoredJudgement(
+                sequence, judge.playerId(), judge.reason(), null, new Attribution(judge.actor(), 0), judge.regrade());
+        if (sequence == 0) {
+            return completedFuture(new HostRequest.DisqualifyInShow(show.showId(), judge.question(), judgement));
+        }
+        CompletableFuture<?> participation = judge.playerId() == null
+                ? completedFuture(null)
+                : locateAnswer(show, judge.question(), judge.playerId(), null);
+        return participation
+                .thenCompose(_ -> findOutcomeAfter(show, listed, judgement))
+                .thenApply(outcome -> new HostRequest.DisqualifyInShow(
+                        show.showId(), judge.question(), judgement.withOutcome(outcome)));
     }
 
     private CompletableFuture<QuestionOutcome> findOutcomeAfter(
