@@ -6,7 +6,7 @@ Found by model testers of the operator's tools, on real processes.
 |---|---|---|---|
 | An earlier restart during a pause, or two replacements that joined together | A replica learned its peers' incarnations only while it started | It asks each member until one request has been answered, which informs both | `RestartSimulationTest` |
 | The third node restarts while the second still catches up | Only a replica that had caught up could confirm a proof | One with a proven disk can too | `RecoveryRuleTest` |
-| A new peer address | The only node that could win the control election dialed only the registered one | Without a control leader, it also tries the address of a heartbeat from the last 10 s. With one, only the map moves a node ID | `PeerAddressesTest` |
+| A new peer address | The only node that could win the control election dialed only the registered one | Without a control leader, it also tries the address that all of a member's heartbeats have stated for 5 s. Without that wait, a reconnect could reach a second process with the same ID, which would have its own vote | `PeerAddressesTest` |
 | `confirm-disk` on such a node | Its shards start only after the registration, so the command missed them, and reported a success | It waits up to 30 s for them, and fails otherwise | `CurrentDiskTest` |
 | A container's stop timeout of 10 s | The token followed a handover of up to 15 s | The handover lasts at most 4 s if a group needs this node for its majority. A silent peer no longer delays its probes | `ControlRecoveryTest` covers the condition |
 

@@ -137,7 +137,7 @@ final class ControlServer {
         ControlReplica control = replicas.findControlReplica();
         String leader =
                 control != null && control.recordHeartbeat(heartbeat) ? transport.getLocalNodeId() : findOtherLeader();
-        addresses.recordHeartbeatAddress(sender.nodeId(), sender.peerAddress(), leader != null);
+        addresses.recordHeartbeatAddress(sender.nodeId(), sender.peerAddress(), leader != null, System.nanoTime());
         List<MapChange> changes = cache.getChangesAfter(heartbeat.mapVersion());
         long newVersion =
                 changes.isEmpty() ? heartbeat.mapVersion() : changes.getLast().version();

@@ -24,7 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class PeerAddresses implements AddressResolver {
     private static final Duration UNREGISTERED_ADDRESS_LIFETIME = Duration.ofSeconds(10);
 
-    private record UnregisteredAddress(HostPort address, long reportedAtNanos) {}
+    /** Exceeds the interval of a running node's heartbeats, so that a second process with its ID is never dialed beside it. */
+    private static final Duration MIN_UNREGISTERED_DURATION = Duration.ofSeconds(5);
+
+    /** No heartbeat has come from another address between the two times. */
+    private record UnregisteredAddress(HostPort address, long firstNanos, long lastNanos) {
+        boolean isExpired(long nowNanos) {
+            return nowNanos - lastNanos >= UNREGISTERED_ADDRESS_LIFETIME.toNanos();
+        }
+    }
 
     private final ClusterView view;
     private final Map<String, UnregisteredAddress> unregisteredAddresses = new ConcurrentHashMap<>();
@@ -49,12 +57,17 @@ public final class PeerAddresses implements AddressResolver {
     }
 
     /** Takes the address of a heartbeat. With a control leader, only the map may move a node ID to another process. */
-    void recordHeartbeatAddress(String nodeId, HostPort address, boolean hasControlLeader) {
+    void recordHeartbeatAddress(String nodeId, HostPort address, boolean hasControlLeader, long nowNanos) {
         Member member = view.findMember(nodeId);
         if (hasControlLeader || member == null || member.peerAddress().equals(address)) {
             unregisteredAddresses.remove(nodeId);
         } else {
-            unregisteredAddresses.put(nodeId, new UnregisteredAddress(address, System.nanoTime()));
+            unregisteredAddresses.merge(
+                    nodeId,
+                    new UnregisteredAddress(address, nowNanos, nowNanos),
+                    (known, first) -> known.address().equals(address) && !known.isExpired(nowNanos)
+                            ? new UnregisteredAddress(address, known.firstNanos(), nowNanos)
+                            : first);
         }
     }
 
@@ -81,7 +94,9 @@ public final class PeerAddresses implements AddressResolver {
 
     private @Nullable HostPort findUnregisteredAddress(String nodeId) {
         UnregisteredAddress entry = unregisteredAddresses.get(nodeId);
-        return entry != null && System.nanoTime() - entry.reportedAtNanos() < UNREGISTERED_ADDRESS_LIFETIME.toNanos()
+        return entry != null
+                        && !entry.isExpired(System.nanoTime())
+                        && entry.lastNanos() - entry.firstNanos() >= MIN_UNREGISTERED_DURATION.toNanos()
                 ? entry.address()
                 : null;
     }

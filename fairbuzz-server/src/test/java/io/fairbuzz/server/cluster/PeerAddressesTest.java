@@ -6,6 +6,7 @@ import io.fairbuzz.server.cluster.map.MapCache;
 import io.fairbuzz.server.cluster.planning.PlannerFixture;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -24,17 +25,22 @@ class PeerAddressesTest {
     }
 
     @Test
-    void unregisteredAddressIsTriedOnlyWithoutAControlLeader() {
+    void unregisteredAddressIsTriedOnlyWithoutAControlLeaderAndARegisteredProcess() {
         MapCache cache = new MapCache(0, List.of());
         cache.acceptChanges(List.of(PlannerFixture.formCluster(3).map.toSnapshot()));
         PeerAddresses addresses = new PeerAddresses(cache, List.of(), Map.of());
+        HostPort moved = HostPort.parse("moved:1");
+        long firstNanos = System.nanoTime();
+        long lastNanos = firstNanos + Duration.ofSeconds(6).toNanos();
 
-        addresses.recordHeartbeatAddress("n1", HostPort.parse("moved:1"), false);
-        addresses.recordHeartbeatAddress("n2", HostPort.parse("duplicate:1"), false);
-        addresses.recordHeartbeatAddress("n2", HostPort.parse("duplicate:1"), true);
+        List.of("n1", "n2", "n3").forEach(nodeId -> addresses.recordHeartbeatAddress(nodeId, moved, false, firstNanos));
+        addresses.recordHeartbeatAddress("n1", moved, false, lastNanos);
+        addresses.recordHeartbeatAddress("n2", moved, true, lastNanos);
+        addresses.recordHeartbeatAddress("n3", cache.findMember("n3").peerAddress(), false, lastNanos);
+        addresses.recordHeartbeatAddress("n3", moved, false, lastNanos);
 
-        assertThat(List.of("n1", "n1", "n1", "n2", "n2"))
+        assertThat(List.of("n1", "n1", "n1", "n3", "n3", "n2", "n2"))
                 .map(nodeId -> addresses.findAddress(nodeId).getHostString())
-                .containsExactly("n1", "moved", "n1", "n2", "n2");
+                .containsExactly("n1", "moved", "n1", "n3", "n3", "n2", "n2");
     }
 }
