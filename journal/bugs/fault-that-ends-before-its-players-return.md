@@ -16,3 +16,12 @@ And 4.6 s after a fault's end are too short for an attempt that is in TCP's back
 **Tests.** `PresumedFaultTest`, the events `STALL_OF_HALF`, `RESET_OF_HALF` and `STALL_OF_THREE_PERCENT` of `EligibilitySweepTest` (114 of 114 failed before), and two mutations.
 
 **Cost.** The report is a new field of protocol version 6. If 8 or more players of one node really vanish together, their rooms wait up to 44 s, and end `unconfirmed`.
+
+## Alarms of a few clients
+
+The node also ends the alarm of 2 to 7 players by closing their connections. That wait stays at about 17 s, but its winner was verified; the ruling is now `unconfirmed`, as after such a reset from which nobody returns.
+
+Clients that never answer a ping kept their node in alarm, which held every lost player of its shards until the cap. A connection now counts toward an alarm only after its first frame.
+One that responds once and then falls silent still counts.
+
+A node with one player also reported that player's own outage as `pause_ms` and `node_disturbed`. Both now need a pause or an alarm. `PresumedFaultTest` has all three.

@@ -20,7 +20,7 @@ A node's clocks were not replaced. A stop for a node that delays joins still has
 
 ## What no rule can decide
 
-A stall of 2 to 7 players that also holds their new connections sends the same bytes as their departure. They are awaited for about 17 s, and a longer stall can lose a win.
+A stall of 2 to 7 players that also holds their new connections sends the same bytes as their departure. They are awaited for about 17 s, and a longer stall can lose a win. The ruling is then `unconfirmed`, so that the winner is not verified.
 For the same reason, a small game cannot be held to 12 s when two players vanish together.
 
 ## Cost

@@ -155,7 +155,10 @@ final class PromptDelivery {
     AnswerTiming measureAnswer(Submission submission) {
         boolean sole = kind == Kind.SOLE && question.stamp.equals(submission.stamp);
         long provedUntil = prober.controlPings.getAnsweredPingSentAt();
-        PathClock clock = prober.clock.selectClock(sentEarliest);
+        PathClock clock = prober.clock.selectNodeClock(sentEarliest);
+        // The clock of a node's only player stops for their own outage too.
+        boolean stoppedAlone = !clock.hasStoppedSince(sentEarliest)
+                && prober.clock.selectClock(sentEarliest).hasStoppedSince(sentEarliest);
         // A stall can end before a ping is overdue or just after, and so before any comparison with other connections.
         boolean pathUnproved = prober.clock.wasPathUnproved(
                 sentEarliest, submission.arrivedEarliest, !prober.isAnswered(prober.getLastPingId()));
@@ -171,7 +174,7 @@ final class PromptDelivery {
                 // A hedge is no rejoin, but follows a disturbance of the player's main connection.
                 kind == Kind.RESUMED && !prober.isStandby(),
                 Disturbance.NODE_DISTURBED.toMask(clock.hasStoppedSince(sentEarliest))
-                        | Disturbance.LINK_UNCONFIRMED.toMask(pathUnproved)
+                        | Disturbance.LINK_UNCONFIRMED.toMask(pathUnproved || stoppedAlone)
                         | Disturbance.STANDBY_USED.toMask(prober.isStandby()),
                 sentEarliest - question.firstSentAt,
                 question.getFanOutDelayMicros(sentEarliest),

@@ -28,6 +28,8 @@ public class ConnectionState {
 
     public final boolean joinedAsStandby;
     public CloseCause closeCause = CloseCause.RESET;
+    /** Whether its own node had an alarm until it ended. */
+    public boolean endedInAlarm;
     /** The shortest round trip to the client's script, which is reported at the close. */
     public long scriptRoundTripMicros = Timeouts.SLOW_LINK_MICROS;
 

@@ -38,6 +38,8 @@ public final class PlayerWait<C extends ConnectionState> {
     int settledQuestion;
     /** Whether the player was one of many whose connections were reset together. */
     boolean massReset;
+    /** Whether a node has closed a connection since {@link #lostAt}, for a silence that was part of an alarm. */
+    boolean closedInAlarm;
     /** Whether both connections were reset together without a fault of the service. */
     boolean crashed;
     /** Whether a connection ended before its probe had timed out, so that the client may be dialing. */

@@ -94,6 +94,9 @@ public final class ShardMonitor {
     private @Nullable PlayerWait<?> lastLostPlayer;
     private long lastLostPlayerAt = Long.MIN_VALUE;
     private boolean departed;
+    /** When a member of a mass reset last returned. */
+    private long massResetReturnAt = Long.MIN_VALUE;
+
     private boolean inOutage;
     /** The player whose {@link PlayerWait#lostAt} was set last. */
     private @Nullable PlayerWait<?> latestLoss;
@@ -226,7 +229,7 @@ public final class ShardMonitor {
         connectionCount++;
         standbyJoinCount += connection.joinedAsStandby ? 1 : 0;
         returnedCount += !replayed && (connection.standby || missingPlayers.contains(wait)) ? 1 : 0;
-        massLoss.recordReturn(wait);
+        recordReturn(wait);
         setDisconnected(wait, false);
     }
 
@@ -234,8 +237,25 @@ public final class ShardMonitor {
     void recordPlayerLoss(PlayerWait<?> wait, long now) {
         if (wait.lostAt == Timeouts.NEVER) {
             wait.lostAt = now;
+            wait.closedInAlarm = false;
             latestLoss = wait;
         }
+    }
+
+    /** Call when the player joins, or a silent connection of theirs responds. */
+    void recordReturn(PlayerWait<?> wait) {
+        if (wait.massReset && wait.lostAt != Timeouts.NEVER) {
+            massResetReturnAt = checkedAt;
+        }
+        wait.lostAt = Timeouts.NEVER;
+        massLoss.recordReturn(wait);
+    }
+
+    /** Returns whether the player was lost with enough others for an alarm, and nothing shows that its cause has ended. */
+    boolean isLostToAlarm(PlayerWait<?> wait) {
+        return wait.lostAt != Timeouts.NEVER
+                && (wait.closedInAlarm
+                        || (wait.massReset && massResetReturnAt < wait.lostAt - Timeouts.MASS_DISCONNECT_MICROS));
     }
 
     void recordDetach(ConnectionState connection) {

@@ -124,7 +124,6 @@ public final class WaitPolicy {
         wait.connections.add(connection);
         wait.sessionHadStandby |= connection.standby;
         wait.cutShort = false;
-        wait.lostAt = Timeouts.NEVER;
         wait.probeDue = true;
         wait.clearEndedProbes();
         if (!connection.standby) {
@@ -180,6 +179,7 @@ public final class WaitPolicy {
                 now);
         wait.settledQuestion = settledQuestion;
         wait.rejoinExpected |= !timedOut;
+        wait.closedInAlarm |= closeCause == CloseCause.TIMEOUT && !timedOut && connection.endedInAlarm;
         wait.crashed = wait.cause == Cause.LOST
                 && closeCause == CloseCause.RESET
                 && !wait.massReset
@@ -212,8 +212,7 @@ public final class WaitPolicy {
     public void recordLiveness(PlayerWait<?> wait, ConnectionState connection, Liveness liveness, long now) {
         if (liveness == Liveness.RESPONSIVE) {
             wait.clearEndedProbes();
-            wait.lostAt = Timeouts.NEVER;
-            monitor.massLoss.recordReturn(wait);
+            monitor.recordReturn(wait);
             recordFrame(wait, Timeouts.NEVER);
         } else if (connection.liveness == Liveness.RESPONSIVE) {
             wait.probeDue = true;
@@ -391,10 +390,11 @@ public final class WaitPolicy {
         return !wait.rejoinExpected && isUnreachable(wait) ? 0 : confirmEnd(wait, remainingMicros, now);
     }
 
-    /** Returns the result of {@link PathConfirmation#checkWait}. A wait that ends without a confirmation is cut short. */
+    /** Returns the result of {@link PathConfirmation#checkWait}. A wait that ends without a confirmation, or in an alarm's fault, is cut short. */
     private long confirmEnd(PlayerWait<?> wait, long remainingMicros, long now) {
         long delayMicros = monitor.confirmation.checkWait(remainingMicros, now);
-        wait.cutShort |= delayMicros == 0 && !monitor.confirmation.isConfirmed(remainingMicros, now);
+        wait.cutShort |= delayMicros == 0
+                && (monitor.isLostToAlarm(wait) || !monitor.confirmation.isConfirmed(remainingMicros, now));
         return delayMicros;
     }
 

@@ -179,6 +179,58 @@ class PresumedFaultTest {
         assertThat(shard.getJudgedRuling(1).header().evidence().missingCount()).isEqualTo(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "false, false, 16000, 20000, UNCONFIRMED",
+        "true, false, 16000, 17000, UNCONFIRMED",
+        "true, true, 16000, 17000, PLAYERS_AWAY"
+    })
+    void alarmOfAFewPlayersOfWhomNoneReturnsLeavesTheWinnerUnverified(
+            boolean resets, boolean neighborReturns, int minMillis, int maxMillis, Reason expected) {
+        TestConnection neighbor = shard.joinPlayer(shard.gatewayA, "neighbor");
+        shard.joinSpectators(shard.gatewayA, 3);
+        openQuestionAndAnswer();
+        for (TestConnection connection : List.of(missing, neighbor)) {
+            connection.silent = true;
+            if (resets) {
+                connection.session.onClosed(false);
+            }
+        }
+        if (neighborReturns) {
+            shard.joinPlayer(shard.gatewayA, "neighbor").session.onPass(1, shard.now, shard.now);
+        }
+
+        assertRulingAfter(minMillis, maxMillis, expected);
+    }
+
+    @Test
+    void clientsThatNeverAnswerAPingHoldNoRoom() {
+        shard.joinSpectators(shard.gatewayB, 20);
+        openQuestionAndAnswer();
+        missing.session.onClosed(false);
+        for (int index = 0; index < 34; index++) {
+            var pingless = new TestConnection(shard);
+            pingless.silent = true;
+            pingless.session = shard.gatewayB.core.joinSpectator(pingless, ShardFixture.ROOM, "pingless" + index);
+            shard.advanceMillis(250);
+        }
+
+        assertWinOfOther(Reason.PLAYERS_AWAY);
+    }
+
+    @Test
+    void ownOutageOfANodesOnlyPlayerIsNoPauseOfTheService() {
+        missing.silent = true;
+        openQuestionAndAnswer();
+        shard.advanceMillis(2500);
+        missing.sendAnswer(200);
+        shard.advanceMillis(200);
+
+        assertThat(getSummary().winner()).isEqualTo("missing");
+        assertThat(shard.getAnswer(1, "missing").judged().evidence().pauseMillis())
+                .isZero();
+    }
+
     private void createRoom(int maxLinkDelayMillis) {
         shard = new ShardFixture(new RoomSettings(1_000_000, maxLinkDelayMillis * 1000L));
         missing = shard.joinPlayer(shard.gatewayA, "missing");

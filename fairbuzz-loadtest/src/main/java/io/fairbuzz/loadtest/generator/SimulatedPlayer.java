@@ -142,6 +142,8 @@ final class SimulatedPlayer implements PlayerListener, Connector {
                     network.silenceConnections();
                     injectReconnection(Interruption.Cause.SILENT_LOSS);
                 });
+            } else if (event.reset()) {
+                scheduleIfActive(startAt + event.startMicros(), () -> injectReconnection(Interruption.Cause.CLOSE));
             }
         }
     }

@@ -121,6 +121,13 @@ public record Workload(
 
     public record JoinEvent(long startMicros, long durationMicros, int playerCount) {}
 
+    /** At the start, {@code disconnect} silences the connections and {@code reset} ends them without a close frame. The client then dials. */
     public record LinkEvent(
-            long startMicros, long durationMicros, int linkIndex, double share, long rttMicros, boolean disconnect) {}
+            long startMicros,
+            long durationMicros,
+            int linkIndex,
+            double share,
+            long rttMicros,
+            boolean disconnect,
+            boolean reset) {}
 }

@@ -342,7 +342,7 @@ public final class WorkloadFile {
     }
 
     private LinkEvent parseLinkEvent(JsonFields fields, List<LinkClass> links) {
-        fields.allowOnly("round", "offset_ms", "link", "share", "duration_ms", "rtt_ms", "disconnect");
+        fields.allowOnly("round", "offset_ms", "link", "share", "duration_ms", "rtt_ms", "disconnect", "reset");
         List<String> linkNames = links.stream().map(LinkClass::name).toList();
         return new LinkEvent(
                 parseStartMicros(fields),
@@ -350,7 +350,8 @@ public final class WorkloadFile {
                 linkNames.indexOf(fields.getOneOf("link", linkNames)),
                 fields.getNumber("share", 0, 1),
                 fields.getMicros("rtt_ms", 0),
-                fields.getFlag("disconnect"));
+                fields.getFlag("disconnect"),
+                fields.getFlag("reset"));
     }
 
     private Fault parseFault(JsonFields fields) {

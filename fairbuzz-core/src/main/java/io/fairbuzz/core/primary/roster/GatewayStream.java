@@ -27,6 +27,8 @@ public final class GatewayStream {
     public boolean lost;
     /** The last time at which the stream was stalled or lost, or its gateway delayed joins or prompts. */
     public long faultAt = Long.MIN_VALUE;
+    /** The last time at which the gateway reported an alarm. */
+    long alarmAt = Long.MIN_VALUE;
 
     private final ServiceClock clock;
     private final LongSupplier readSendTime;
@@ -66,6 +68,7 @@ public final class GatewayStream {
         nextReceivedSequence++;
         lastReceivedAt = clock.getServiceTime();
         status = batch.status();
+        alarmAt = status.trafficState().isAlarm() ? now : alarmAt;
         if (batch.sentAt() > getMinGatewayReading(now)) {
             gatewayClock = new RemoteReading(batch.sentAt(), now);
         }

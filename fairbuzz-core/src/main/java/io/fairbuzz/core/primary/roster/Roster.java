@@ -283,6 +283,7 @@ public final class Roster {
         if (player.spectator) {
             WaitPolicy.removeSpectatorConnection(player.wait);
         } else if (reconnecting) {
+            attachment.endedInAlarm = attachment.stream.alarmAt > now - Timeouts.ALARM_SILENCE_MICROS;
             policy.endConnection(player.wait, attachment, attachment.stream.lost, now);
         } else {
             policy.dropConnection(player.wait, attachment, now);
