@@ -31,8 +31,8 @@ class PolicySimulationTest {
     @Test
     void onlyTheOracleIgnoresVanishedPlayers() throws IOException {
         assertThat(simulateRule(Rule.ORACLE, 20, 0.01).getMeanWaitMillis()).isCloseTo(20, within(0.1));
-        // About a quarter of the rulings await a vanished player, for 1.8 s after the last input.
-        assertThat(simulateRule(Rule.FAIRBUZZ, 20, 0.01).getMeanWaitMillis()).isBetween(350.0, 600.0);
+        // About a quarter of the rulings await a vanished player, for 2.8 s after the last input.
+        assertThat(simulateRule(Rule.FAIRBUZZ, 20, 0.01).getMeanWaitMillis()).isBetween(600.0, 850.0);
     }
 
     /** 70% of the players have a round trip of 20 ms, and the others one of {@code otherRttMillis}. */
