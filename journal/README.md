@@ -33,6 +33,7 @@ In `decisions/`:
 - 2027-01-10 [Telling departures from a small stall](decisions/alarm-census.md)
 - 2027-01-08 [The ruling wait after a large failure](decisions/large-failures.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-08 [One allowance and one budget for a lost player](decisions/reconnect-wait.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
+- 2027-01-10 [Making the rule for an eligible answer true](decisions/eligible-answers.md)
 
 In `bugs/`:
 
@@ -64,6 +65,10 @@ In `bugs/`:
 - 2027-01-09 [Players who left or froze took a small game's winner](bugs/departures-stop-the-wait.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-09 [A fault late in a long window took the winner](bugs/fault-late-in-a-long-window.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-09 [A reload took longer than its wait](bugs/reload-outlasts-its-wait.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
+- 2027-01-10 [A fault that ended before its players had returned](bugs/fault-that-ends-before-its-players-return.md)
+- 2027-01-10 [Players alone could leave a question without a winner](bugs/players-alone-leave-no-winner.md)
+- 2027-01-10 [Timeouts that a failover forgot, and a dead machine that held closed pages](bugs/timeouts-forgotten-by-a-failover.md)
+- 2027-01-10 [Timeouts that trusted a link's best past](bugs/timeouts-from-a-links-best-past.md)
 
 ## Reaction times, flags and verification
 
@@ -109,6 +114,12 @@ In `decisions/`:
 In `bugs/`:
 
 - 2027-01-10 [Questions of a show that cannot have a winner](bugs/shows-that-cannot-rank.md)
+- 2027-01-10 [An erasure removed the flag of a show's winner](bugs/erased-show-winner-flag.md)
+- 2027-01-10 [A show's lost question was published without a release](bugs/lost-show-question-published.md)
+- 2027-01-10 [The rulings feed listed a room's part of a show as an ordinary win](bugs/ruling-feed-lacked-show-id.md)
+- 2027-01-10 [A show's judgement succeeded after its key was refused](bugs/show-judgement-keys.md)
+- 2027-01-10 [One regrade of a show stopped every shard](bugs/show-regrade-stalls-shards.md)
+- 2027-01-10 [Five faults where a show's rooms or shards disagreed](bugs/show-rooms-disagree.md)
 
 ## The core and the host API
 
@@ -140,6 +151,12 @@ In `bugs/`:
 - 2027-01-09 [A ruling at the time limit reported slow late answers, and kept erased ones](bugs/time-limit-successor-rules.md)
 - 2027-01-09 [A gateway's replay undid a leave](bugs/replay-after-leave.md)
 - 2027-01-09 [A room's close overtook its last outcome](bugs/close-overtakes-outcome.md)
+- 2027-01-10 [A late room verified a player who had read the prompt elsewhere](bugs/bulk-opening-ignores-earlier-prompt.md)
+- 2027-01-10 [A bulk opening verified a win after the answer was revealed](bugs/bulk-opening-verifies-leaked-answer.md)
+- 2027-01-10 [A creation ignored the query parameter idempotency_key](bugs/creation-ignores-query-key.md)
+- 2027-01-10 [One late room delayed its shard, and unverified other shards](bugs/late-room-holds-bulk-opening.md)
+- 2027-01-10 [A player whose seat was released missed a ruling](bugs/released-seat-skips-ruling.md)
+- 2027-01-10 [A withheld ruling counted as no question](bugs/withheld-ruling-counts-as-no-question.md)
 
 ## Deletion and erasure
 
@@ -187,6 +204,9 @@ In `bugs/`:
 - 2027-01-09 [A ruling at the time limit failed verification](bugs/time-limit-digest.md)
 - 2027-01-09 [A semicolon in the key file revoked a live API key](bugs/semicolon-revokes-api-key.md)
 - 2027-01-09 [`verify` passed a contradicted final certificate](bugs/superseded-final-certificate.md)
+- 2027-01-10 [`keys remove` as root left the key working](bugs/key-file-owner.md)
+- 2027-01-10 [A revoked key worked again after a restart](bugs/revoked-key-after-restart.md)
+- 2027-01-10 [A truncated key file revoked scoped keys](bugs/truncated-scoped-keys.md)
 
 ## Connections and proxies
 
@@ -221,6 +241,7 @@ In `bugs/`:
 - 2027-01-09 [A deferred leave undid an erasure](bugs/deferred-leave-undoes-erasure.md)
 - 2027-01-09 [A proxy kept routing to a node that was cut off](bugs/isolated-node-stays-ready.md)
 - 2027-01-09 [The sample proxy cost a round trip that no wait covers](bugs/proxy-without-tls-13.md)
+- 2027-01-10 [The shipped proxy configurations failed hosts and cut players](bugs/proxies-in-overload-and-faults.md)
 
 ## The browser SDK and the pages
 
@@ -257,6 +278,14 @@ In `bugs/`:
 - 2027-01-09 [A hidden tab took the prompt from a newer one](bugs/hidden-tab-takes-prompt.md)
 - 2027-01-09 [Space on a sound's play control buzzed](bugs/play-key-buzzes.md)
 - 2027-01-09 [The host page changed typed choices, or revealed the correct one](bugs/changed-choices.md). *Superseded* by [quiz-pages](decisions/quiz-pages.md)
+- 2027-01-10 [The grading dialog named the wrong winner](bugs/grading-dialog-spellings.md)
+- 2027-01-10 [The pages misreported actions and results](bugs/page-messages.md)
+- 2027-01-10 [A prerendered page ended the visible page's session](bugs/prerendered-page.md)
+- 2027-01-10 [A removed player's client joined again by itself](bugs/removed-player-rejoined.md)
+- 2027-01-10 [`progress` was reported once for each main connection](bugs/repeated-progress.md)
+- 2027-01-10 [Pages that imported the SDK failed during a rolling upgrade](bugs/sdk-import-during-upgrade.md)
+- 2027-01-10 [A standby delivered no judgement until the next ruling](bugs/standby-missed-judgements.md)
+- 2027-01-10 [A touch that stopped a scroll submitted a choice while frames were dropped](bugs/touch-during-dropped-frames.md)
 
 ## Host clients, Java clients and the example
 
@@ -290,6 +319,8 @@ In `bugs/`:
 - 2027-01-09 [Long polls that timed out together never recovered](bugs/long-polls-time-out-together.md)
 - 2027-01-09 [`PlayerClient.close()` discarded a queued leave](bugs/java-close-discards-leave.md)
 - 2027-01-09 [One lost room delayed the results of a bulk opening](bugs/bulk-opening-of-lost-room.md)
+- 2027-01-10 [The example and the manual paid or eliminated without a review](bugs/example-unreviewed-outcomes.md)
+- 2027-01-10 [Writes that awaited a release blocked both host clients](bugs/held-writes-block-host-clients.md)
 
 ## Raft and storage
 
@@ -356,6 +387,9 @@ In `bugs/`:
 - 2027-01-10 [The last known issues of `recover` and of old files](bugs/last-recovery-issues.md)
 - 2027-01-09 [Two recoveries from one log shared feed positions](bugs/second-recovery.md). *Superseded* by [random-history-ids](decisions/random-history-ids.md)
 - 2027-01-09 [`recover` skipped the published rulings on a disk of an earlier release](bugs/recover-of-earlier-release.md). *Superseded* by [recover-without-guessing](decisions/recover-without-guessing.md)
+- 2027-01-10 [A start or a stop could leave no proof of a disk](bugs/proofs-lost-in-a-start.md)
+- 2027-01-10 [`recover` discarded rulings that a survivor held](bugs/recover-discarded-surviving-rulings.md)
+- 2027-01-10 [One node was down, another restarted, and every shard stopped](bugs/restart-beside-a-failed-node.md)
 
 ## Backup and restore
 
@@ -382,6 +416,7 @@ In `bugs/`:
 - 2027-01-10 [The follower never read its archive](bugs/archive-was-never-read.md)
 - 2027-01-10 [A restored ruling could never be released](bugs/withheld-ruling-after-restore.md)
 - 2027-01-09 [A second restore of one file made consumers skip payouts](bugs/second-restore.md). *Superseded* by [random-history-ids](decisions/random-history-ids.md)
+- 2027-01-10 [A point of the archive had a show's ruling, but none of its answers](bugs/inconsistent-archive-point.md)
 
 ## Membership and deployment
 
@@ -414,6 +449,7 @@ In `bugs/`:
 - 2027-01-09 [A seed that restarted at a new address never rejoined](bugs/seed-address-change.md)
 - 2027-01-09 [A shard that never formed blocked backups and room lists](bugs/unformed-shard.md)
 - 2027-01-10 [Rebuilds stalled behind stopped shards and control leader changes](bugs/rebuild-stalls.md)
+- 2027-01-10 [Nodes that did not start, and false reports](bugs/starts-and-false-reports.md)
 
 ## Upgrades and stored formats
 
@@ -438,6 +474,7 @@ In `bugs/`:
 - 2027-01-09 [Going back to 0.3.0 after `recover` ruled a published question again](bugs/rollback-after-recover.md). *Superseded* by [upgrades-from-0.4.0](decisions/upgrades-from-0.4.0.md)
 - 2027-01-09 [The `backup` command of 0.3.0 labelled an upgraded cluster's data as its own format](bugs/old-backup-command.md). *Superseded* by [upgrades-from-0.4.0](decisions/upgrades-from-0.4.0.md)
 - 2027-01-09 [`status` called recovered shards healthy while they answered 503](bugs/status-of-recovered-shards.md). *Superseded* by [upgrades-from-0.4.0](decisions/upgrades-from-0.4.0.md)
+- 2027-01-10 [Protocol 5 and format 5 changed after their release](bugs/version-5-changed-after-its-release.md)
 
 ## Overload and resource limits
 
@@ -459,6 +496,8 @@ In `bugs/`:
 - 2027-01-09 [Unsent output outside its budget](bugs/uncharged-unsent-output.md)
 - 2027-01-09 [Long polls kept writes from a primary](bugs/long-polls-block-writes.md)
 - 2027-01-09 [Reruns of the unexplained overload and restart failures](bugs/overload-reruns.md)
+- 2027-01-10 [With a low open-file limit, joins halted all nodes](bugs/descriptors-for-replicas.md)
+- 2027-01-10 [A full port evicted the slowest link's handshake](bugs/full-port-evicts-slow-rejoin.md)
 
 ## Speed and scale
 
@@ -521,6 +560,7 @@ In `bugs/`:
 - 2027-01-09 [Two tests that failed beside other load](bugs/tests-beside-other-load.md)
 - 2027-01-10 [Four failures in one run of the fault tests](bugs/races-in-fault-tests.md)
 - 2027-01-10 [Tests that failed on a busy machine](bugs/tests-on-a-busy-machine.md)
+- 2027-01-10 [The SDK's unit tests depended on a random jitter](bugs/random-jitter-in-sdk-tests.md)
 
 ## Independent checks and reviews
 
