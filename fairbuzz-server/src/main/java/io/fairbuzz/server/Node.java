@@ -184,6 +184,7 @@ public final class Node implements AutoCloseable {
         LOGGER.info("{}", credentials.describeTrust());
         NettyNodeTransport transport =
                 addComponent(new NettyNodeTransport(credentials, addresses, config.peerSourceAddress(), meters));
+        transport.setProcessCheck(config.peerAdvertise().toString(), addresses::isCurrentProcess);
         ClusterIdentity identity =
                 new ClusterIdentity(config.dataDirectory(), config.nodeId(), transport::setClusterId);
         if (directoryLock.getFormat() < 2) {

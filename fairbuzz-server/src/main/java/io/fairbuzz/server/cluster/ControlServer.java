@@ -137,7 +137,10 @@ final class ControlServer {
         ControlReplica control = replicas.findControlReplica();
         String leader =
                 control != null && control.recordHeartbeat(heartbeat) ? transport.getLocalNodeId() : findOtherLeader();
-        addresses.recordHeartbeatAddress(sender.nodeId(), sender.peerAddress(), leader != null, System.nanoTime());
+        // A process that has already recovered has lost its ID, unless this node's map is the older one.
+        boolean isNewProcess = sender.live() && (!heartbeat.ready() || heartbeat.mapVersion() > map.version);
+        addresses.recordHeartbeatAddress(
+                sender.nodeId(), sender.peerAddress(), leader == null && isNewProcess, System.nanoTime());
         List<MapChange> changes = cache.getChangesAfter(heartbeat.mapVersion());
         long newVersion =
                 changes.isEmpty() ? heartbeat.mapVersion() : changes.getLast().version();

@@ -45,7 +45,7 @@ final class LocalReplicas {
     private final Map<Integer, ReplicatedLog> logs = new ConcurrentHashMap<>();
     private volatile @Nullable ControlReplica controlReplica;
     private long reconciledVersion = -1;
-    /** Whether a map that the control leader confirmed has shown this process's address. */
+    /** Whether this process has acted as its node: it has started a shard, or a map that the control leader confirmed has shown its address. */
     private boolean wasRegistered;
 
     private Map<Assignment, List<Member>> storedPeers = Map.of();
@@ -97,18 +97,20 @@ final class LocalReplicas {
             throw new IllegalStateException("the cluster writes protocol version " + map.protocolVersion
                     + ", but this release supports " + ProtocolVersions.SUPPORTED);
         }
+        // After a takeover, the stored map keeps the next process at this address from starting its shards.
+        storeMapIfRelevant(map);
         if (wasRegistered && !isRegistered(map) && map.findMember(node.nodeId()) != null) {
             // Two processes with one ID would have one vote each.
             throw new IllegalStateException("a node at another address has taken over node.id=" + node.nodeId());
         }
 
-        storeMapIfRelevant(map);
         Set<Integer> unassignedShardIds = listLocalShardIds();
         for (Assignment assignment : map.getAssignments()) {
             if (assignment.getHosts().contains(node.nodeId())) {
                 unassignedShardIds.remove(assignment.shard());
                 if (!logs.containsKey(assignment.shard()) && (assignment.isControlGroup() || isRegistered(map))) {
                     startReplica(assignment.shard(), assignment.replicas());
+                    wasRegistered |= !assignment.isControlGroup();
                 }
             }
         }

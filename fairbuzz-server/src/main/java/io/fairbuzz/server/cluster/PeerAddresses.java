@@ -18,19 +18,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves node IDs. If a seed and the cached map disagree, connection attempts alternate between them: the map is stale
- * after all control members have changed address, and the seed after one has. They also try a member's unregistered
+ * after all control members have changed address, and the seed after one has. They also try, and accept, a member's unregistered
  * address while the control group has no leader, because the election may need that member.
  */
 public final class PeerAddresses implements AddressResolver {
-    private static final Duration UNREGISTERED_ADDRESS_LIFETIME = Duration.ofSeconds(10);
-
-    /** Exceeds the interval of a running node's heartbeats, so that a second process with its ID is never dialed beside it. */
+    /** Exceeds the interval of a running node's heartbeats, so that a second process with its ID is never accepted beside it. */
     private static final Duration MIN_UNREGISTERED_DURATION = Duration.ofSeconds(5);
 
-    /** No heartbeat has come from another address between the two times. */
-    private record UnregisteredAddress(HostPort address, long firstNanos, long lastNanos) {
-        boolean isExpired(long nowNanos) {
-            return nowNanos - lastNanos >= UNREGISTERED_ADDRESS_LIFETIME.toNanos();
+    private static final Duration MAX_HEARTBEAT_GAP = Duration.ofSeconds(10);
+
+    /** Outlasts the registration, which needs that member's acknowledgements while its heartbeats go only to the new leader. */
+    private static final Duration ACCEPTED_ADDRESS_LIFETIME = Duration.ofMinutes(1);
+
+    /** Between the two times, every heartbeat of a member has stated {@code address} in place of {@code registeredAddress}. */
+    private record UnregisteredAddress(HostPort address, HostPort registeredAddress, long firstNanos, long lastNanos) {
+        boolean isAccepted() {
+            return lastNanos - firstNanos >= MIN_UNREGISTERED_DURATION.toNanos();
+        }
+
+        boolean isValid(Member member, long nowNanos) {
+            return registeredAddress.equals(member.peerAddress())
+                    && nowNanos - lastNanos < (isAccepted() ? ACCEPTED_ADDRESS_LIFETIME : MAX_HEARTBEAT_GAP).toNanos();
         }
     }
 
@@ -56,19 +64,29 @@ public final class PeerAddresses implements AddressResolver {
         reportedAddresses.put(nodeId, address);
     }
 
-    /** Takes the address of a heartbeat. With a control leader, only the map may move a node ID to another process. */
-    void recordHeartbeatAddress(String nodeId, HostPort address, boolean hasControlLeader, long nowNanos) {
+    /** Takes the address of a heartbeat. {@code isAcceptable} is false if only the map may move the node ID to that address. */
+    void recordHeartbeatAddress(String nodeId, HostPort address, boolean isAcceptable, long nowNanos) {
         Member member = view.findMember(nodeId);
-        if (hasControlLeader || member == null || member.peerAddress().equals(address)) {
+        if (member == null || member.peerAddress().equals(address)) {
             unregisteredAddresses.remove(nodeId);
-        } else {
+        } else if (isAcceptable) {
             unregisteredAddresses.merge(
                     nodeId,
-                    new UnregisteredAddress(address, nowNanos, nowNanos),
-                    (known, first) -> known.address().equals(address) && !known.isExpired(nowNanos)
-                            ? new UnregisteredAddress(address, known.firstNanos(), nowNanos)
+                    new UnregisteredAddress(address, member.peerAddress(), nowNanos, nowNanos),
+                    (known, first) -> known.address().equals(address) && known.isValid(member, nowNanos)
+                            ? new UnregisteredAddress(address, member.peerAddress(), known.firstNanos(), nowNanos)
                             : first);
         }
+    }
+
+    /** Returns whether the process that advertises {@code address} may vote and acknowledge as {@code nodeId}. Does not block. */
+    public boolean isCurrentProcess(String nodeId, String address) {
+        Member member = view.findMember(nodeId);
+        if (member == null || member.peerAddress().toString().equals(address)) {
+            return true;
+        }
+        HostPort unregistered = findUnregisteredAddress(member);
+        return unregistered != null && unregistered.toString().equals(address);
     }
 
     @Override
@@ -83,7 +101,7 @@ public final class PeerAddresses implements AddressResolver {
         if (member == null) {
             return seedAddress != null ? seedAddress : reportedAddresses.get(nodeId);
         }
-        List<HostPort> candidates = Stream.of(seedAddress, member.peerAddress(), findUnregisteredAddress(nodeId))
+        List<HostPort> candidates = Stream.of(seedAddress, member.peerAddress(), findUnregisteredAddress(member))
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList();
@@ -92,12 +110,8 @@ public final class PeerAddresses implements AddressResolver {
                 (_, last) -> candidates.get(last == null ? 0 : (candidates.indexOf(last) + 1) % candidates.size()));
     }
 
-    private @Nullable HostPort findUnregisteredAddress(String nodeId) {
-        UnregisteredAddress entry = unregisteredAddresses.get(nodeId);
-        return entry != null
-                        && !entry.isExpired(System.nanoTime())
-                        && entry.lastNanos() - entry.firstNanos() >= MIN_UNREGISTERED_DURATION.toNanos()
-                ? entry.address()
-                : null;
+    private @Nullable HostPort findUnregisteredAddress(Member member) {
+        UnregisteredAddress entry = unregisteredAddresses.get(member.nodeId());
+        return entry != null && entry.isAccepted() && entry.isValid(member, System.nanoTime()) ? entry.address() : null;
     }
 }

@@ -1,7 +1,10 @@
 package io.fairbuzz.server.transport;
 
+import io.fairbuzz.server.transport.TransportException.Reason;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,17 +19,36 @@ final class Handshaker {
 
     private final ProtocolVersions versions;
     private volatile String clusterId = "";
+    private volatile String advertisedAddress = "";
+    private volatile BiPredicate<String, String> isCurrentProcess = (_, _) -> true;
 
     Handshaker(ProtocolVersions versions) {
         this.versions = versions;
     }
 
     Hello createHello() {
-        return new Hello(versions, clusterId);
+        return new Hello(versions, clusterId, advertisedAddress);
     }
 
     void setClusterId(String newClusterId) {
         clusterId = newClusterId;
+    }
+
+    void setProcessCheck(String localAddress, BiPredicate<String, String> check) {
+        advertisedAddress = localAddress;
+        isCurrentProcess = check;
+    }
+
+    /** Returns why a request or response of {@code typeCode} from the process at {@code peerAddress} must not count, or null. */
+    @Nullable
+    TransportException findProcessRefusal(String nodeId, String peerAddress, int typeCode) {
+        return !MessageType.isReplication(typeCode)
+                        || peerAddress.isEmpty()
+                        || isCurrentProcess.test(nodeId, peerAddress)
+                ? null
+                : new TransportException(
+                        Reason.NOT_DELIVERED,
+                        "the cluster map does not register address=" + peerAddress + " for nodeId=" + nodeId);
     }
 
     int getProtocolVersion(String nodeId) {

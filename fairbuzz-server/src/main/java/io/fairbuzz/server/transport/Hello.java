@@ -7,13 +7,14 @@ import java.net.ProtocolException;
 
 /**
  * What each end of a connection states first. The frame's {@code code} is the highest protocol version. Its payload is
- * the lowest version and the cluster ID; any further bytes are ignored.
+ * the lowest version, the cluster ID and the advertised address; any further bytes are ignored.
  *
  * @param clusterId empty for an operator's command, and for a node that has not joined a cluster yet
+ * @param advertisedAddress tells two processes with one node ID apart; empty for an operator's command, and from release 0.5.0
  */
-record Hello(ProtocolVersions versions, String clusterId) {
+record Hello(ProtocolVersions versions, String clusterId, String advertisedAddress) {
     /** Release 0.1.0 sends no payload, and takes any reply for an acceptance. */
-    static final Hello VERSION_1 = new Hello(new ProtocolVersions(1, 1), "");
+    static final Hello VERSION_1 = new Hello(new ProtocolVersions(1, 1), "", "");
 
     static Hello decode(Frame frame) throws ProtocolException {
         if (frame.kind() != Frame.HELLO && frame.kind() != Frame.HELLO_BULK) {
@@ -23,7 +24,10 @@ record Hello(ProtocolVersions versions, String clusterId) {
             return VERSION_1;
         }
         BinaryReader reader = new BinaryReader(frame.payload());
-        return new Hello(new ProtocolVersions(reader.readByte(), frame.code()), reader.readString());
+        return new Hello(
+                new ProtocolVersions(reader.readByte(), frame.code()),
+                reader.readString(),
+                reader.hasRemaining() ? reader.readString() : "");
     }
 
     Frame toFrame(int kind, long streamId) {
@@ -34,6 +38,7 @@ record Hello(ProtocolVersions versions, String clusterId) {
                 new BinaryWriter()
                         .writeByte(versions.min())
                         .writeString(clusterId)
+                        .writeString(advertisedAddress)
                         .toByteArray());
     }
 

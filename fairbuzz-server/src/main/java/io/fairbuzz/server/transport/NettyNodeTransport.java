@@ -19,6 +19,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,14 @@ public final class NettyNodeTransport implements NodeTransport {
     @Override
     public String getLocalNodeId() {
         return localNodeId;
+    }
+
+    /**
+     * Two processes with one node ID would have one vote each. So each states its {@code advertisedAddress}, and its replication requests and
+     * responses count only while {@code isCurrentProcess} accepts its node ID and that address. Must precede the first connection.
+     */
+    public void setProcessCheck(String advertisedAddress, BiPredicate<String, String> isCurrentProcess) {
+        handshaker.setProcessCheck(advertisedAddress, isCurrentProcess);
     }
 
     /** Binds this node to a cluster. Existing connections are closed, because they were accepted without the ID. */

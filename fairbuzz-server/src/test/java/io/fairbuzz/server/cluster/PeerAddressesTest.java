@@ -33,14 +33,20 @@ class PeerAddressesTest {
         long firstNanos = System.nanoTime();
         long lastNanos = firstNanos + Duration.ofSeconds(6).toNanos();
 
-        List.of("n1", "n2", "n3").forEach(nodeId -> addresses.recordHeartbeatAddress(nodeId, moved, false, firstNanos));
-        addresses.recordHeartbeatAddress("n1", moved, false, lastNanos);
-        addresses.recordHeartbeatAddress("n2", moved, true, lastNanos);
-        addresses.recordHeartbeatAddress("n3", cache.findMember("n3").peerAddress(), false, lastNanos);
-        addresses.recordHeartbeatAddress("n3", moved, false, lastNanos);
+        List.of("n1", "n2", "n3").forEach(nodeId -> addresses.recordHeartbeatAddress(nodeId, moved, true, firstNanos));
+        addresses.recordHeartbeatAddress("n1", moved, true, lastNanos);
+        addresses.recordHeartbeatAddress("n2", moved, false, lastNanos);
+        addresses.recordHeartbeatAddress("n3", cache.findMember("n3").peerAddress(), true, lastNanos);
+        addresses.recordHeartbeatAddress("n3", moved, true, lastNanos);
 
         assertThat(List.of("n1", "n1", "n1", "n3", "n3", "n2", "n2"))
                 .map(nodeId -> addresses.findAddress(nodeId).getHostString())
                 .containsExactly("n1", "moved", "n1", "n3", "n3", "n2", "n2");
+        assertThat(List.of("n1", "n2", "n3"))
+                .map(nodeId -> addresses.isCurrentProcess(nodeId, "moved:1"))
+                .containsExactly(true, false, false);
+        assertThat(addresses.isCurrentProcess(
+                        "n2", cache.findMember("n2").peerAddress().toString()))
+                .isTrue();
     }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -91,6 +92,26 @@ class HandshakeTest {
                 .hasMessageContaining(
                         "node server supports protocol versions 3 to 4, but this node supports protocol version 2");
         assertThat(handledTypes).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"client", "server"})
+    void replacedProcessExchangesHeartbeatsButNoReplicationMessage(String replacedNodeId) throws IOException {
+        Set<String> replacedProcesses = ConcurrentHashMap.newKeySet();
+        NettyNodeTransport client = startNode("client", "one");
+        for (NettyNodeTransport transport : List.of(client, startNode("server", "one"))) {
+            transport.setProcessCheck(
+                    transport.getLocalNodeId() + ":1",
+                    (nodeId, address) -> !replacedProcesses.contains(nodeId + "@" + address));
+        }
+        assertThat(findFailure(client, MessageType.RAFT)).isNull();
+
+        replacedProcesses.add(replacedNodeId + "@" + replacedNodeId + ":1");
+
+        for (MessageType type : List.of(MessageType.RAFT, MessageType.RAFT_SNAPSHOT, MessageType.RAFT_RECOVERY)) {
+            assertThat(findFailure(client, type)).hasMessageContaining("does not register address=" + replacedNodeId);
+        }
+        assertThat(findFailure(client, MessageType.CONTROL)).isNull();
     }
 
     @Test
