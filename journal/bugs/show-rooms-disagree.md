@@ -12,6 +12,9 @@
 
 `ShowCoordinatorTest` replaces `ShowRulingsTest`, whose only case asserted the omission.
 
+**A regression.** A model tester restored a backup that was taken while a judgement was deferred, and the rooms never got it: no backup holds the pending questions.
+The last page of an import now marks every judged question of an open show as pending. `ShowAcrossRoomsTest` has the case.
+
 **Costs.** Players learn of a judgement of a qualifying question only after the open question's ruling, and that judgement's reply takes 1 s.
 A `nearest` question has two merges, and a show with over 256 distinct choices on one shard has one more round trip. Neither was timed.
 

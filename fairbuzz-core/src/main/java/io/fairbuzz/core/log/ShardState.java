@@ -493,6 +493,9 @@ public final class ShardState {
         if (!withheldRulings.getQuestionsByRoom().isEmpty()) {
             showParts.observeImport();
         }
+        if (page.isLast()) {
+            showRoots.repeatJudgedDeliveries(this::findRoom);
+        }
         return true;
     }
 

@@ -8,12 +8,14 @@ import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
 import io.fairbuzz.core.archive.ShowStore;
 import io.fairbuzz.core.archive.StoredJudgement;
+import io.fairbuzz.core.codec.MalformedDataException;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.ShowLink;
 import io.fairbuzz.core.model.ShowVerdict;
 import io.fairbuzz.core.model.Withholding;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -243,6 +246,25 @@ public final class ShowRoots {
             markPending(root.getId(), question, 0);
         }
         return ruled;
+    }
+
+    /** Call at the end of an import. No backup holds the pending questions, so a restored room may lack any judgement of an open show. */
+    void repeatJudgedDeliveries(Function<String, @Nullable Room> findRoom) {
+        List<String> showIds = new ArrayList<>();
+        try {
+            store.scanShows("", show -> showIds.add(show.showId()));
+        } catch (MalformedDataException _) {
+            // An imported value is arbitrary input, and must not stop the replicas that apply it.
+        }
+        for (String showId : showIds) {
+            Room root = findRoom.apply(showId);
+            int lastRuled = root == null || root.isClosed() ? 0 : root.getLastRuled();
+            for (int question = 1; question <= lastRuled; question++) {
+                if (!archive.listJudgements(showId, question).isEmpty()) {
+                    markPending(showId, question, 0);
+                }
+            }
+        }
     }
 
     /** Drops the pending questions after {@code lastKept}. Does nothing for a room. */

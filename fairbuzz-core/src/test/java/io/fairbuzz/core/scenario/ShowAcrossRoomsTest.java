@@ -2,9 +2,14 @@ package io.fairbuzz.core.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fairbuzz.core.archive.Archive;
+import io.fairbuzz.core.archive.MemoryStore;
+import io.fairbuzz.core.archive.RestorePage;
 import io.fairbuzz.core.archive.StoredJudgement;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.log.LogRecord;
+import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.AnswerKey;
 import io.fairbuzz.core.model.Grading;
 import java.util.List;
@@ -41,6 +46,19 @@ class ShowAcrossRoomsTest {
                 .containsExactly(true, true, false, false);
         quiz.sendAnswers("a", "a");
         assertThat(quiz.players.get("dan").frames).contains("outcome 1 count=1");
+    }
+
+    @Test
+    void restoredRootDeliversAJudgementThatWasDeferred() {
+        quiz.playQuestion(quiz.createSettings(Grading.EXACT, "a"), "a", "a", "b", "b");
+        quiz.openQuestion(quiz.createSettings(Grading.EXACT, "a"), false, 1);
+        quiz.disqualifyPlayer(1, "ana");
+        var values = new Archive(shard.copySnapshot()).exportValues(new byte[0]);
+        var restored = new ShardState(new Archive(new MemoryStore()));
+
+        restored.applyRecord(new LogRecord.ImportPage(new RestorePage("backup", 0, true, 0, values)));
+
+        assertThat(restored.getShowRoots().getPendingQuestions(quiz.id)).containsOnlyKeys(1);
     }
 
     @Test
