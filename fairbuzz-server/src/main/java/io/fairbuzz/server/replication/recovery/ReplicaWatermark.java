@@ -48,6 +48,7 @@ public final class ReplicaWatermark implements AutoCloseable {
     /** Never stored, because this replica misses the starts of others while it does not run. */
     private final SequencedMap<String, Peer> peers = new LinkedHashMap<>();
 
+    private boolean diskVerified;
     private int memberCount;
     private long term;
     private LogPosition position;
@@ -108,6 +109,7 @@ public final class ReplicaWatermark implements AutoCloseable {
             // Epochs are random, so a disk from an earlier recovery of the same log can exceed the watermark.
             coveredIncarnations.clear();
         }
+        diskVerified = true;
         writeContent();
         return new DiskProof(List.copyOf(coveredIncarnations), witnesses);
     }
@@ -162,8 +164,18 @@ public final class ReplicaWatermark implements AutoCloseable {
         return token;
     }
 
+    /** A start also calls this as it loads its snapshot. A write would then renew the lease of a proof that it has yet to check. */
     synchronized void recordMemberCount(int committedMemberCount) {
         memberCount = committedMemberCount;
+        if (diskVerified) {
+            writeContent();
+        }
+    }
+
+    /** Leaves no proof, and no other members that would make {@link SoleMemberCheck} refuse the disk again. */
+    synchronized void recordRefusedDisk() {
+        memberCount = 1;
+        coveredIncarnations.clear();
         writeContent();
     }
 

@@ -35,7 +35,7 @@ public final class SoleMemberCheck {
     public void verifyMembers(List<String> members, String localNodeId) throws IOException {
         if (members.equals(List.of(localNodeId)) && storedPosition.compareTo(replicatedPosition) < 0) {
             ChecksummedFile.writeJson(markerFile, replicatedPosition);
-            watermark.recordMemberCount(1);
+            watermark.recordRefusedDisk();
             requireNoMarker();
         }
     }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -85,13 +86,29 @@ class WatermarkFileTest {
     }
 
     /** A current modification time with an earlier uptime is what a backward step of the wall clock leaves. */
-    @Test
-    void ageIsAtLeastTheDifferenceOfTheUptimes() throws IOException {
+    private void writeContentWithEarlierUptime() throws IOException {
         writeContent(CONTENT);
         Files.writeString(
                 path,
                 readText().replaceFirst("\"uptime_millis\":\\d+", "\"uptime_millis\":-60000"),
                 StandardCharsets.ISO_8859_1);
+    }
+
+    @Test
+    void ageIsAtLeastTheDifferenceOfTheUptimes() throws IOException {
+        writeContentWithEarlierUptime();
+
+        assertThat(runFailedStart().getPreviousContentAgeMillis()).isGreaterThan(60_000);
+    }
+
+    @Test
+    void startThatEndsAfterLoadingItsSnapshotRenewsNoLease() throws IOException {
+        writeContentWithEarlierUptime();
+
+        try (var watermark =
+                new ReplicaWatermark(new WatermarkFile("a", directory), "c", new Random(1), (_, _) -> {})) {
+            watermark.recordMemberCount(3);
+        }
 
         assertThat(runFailedStart().getPreviousContentAgeMillis()).isGreaterThan(60_000);
     }
