@@ -25,3 +25,16 @@ Clients that never answer a ping kept their node in alarm, which held every lost
 One that responds once and then falls silent still counts.
 
 A node with one player also reported that player's own outage as `pause_ms` and `node_disturbed`. Both now need a pause or an alarm. `PresumedFaultTest` has all three.
+
+## What a model tester found in the first fix
+
+| Find | Cause | Fix |
+|---|---|---|
+| A harmless reset on another node held a crashed player's room for 48 s. This was new | A report covered every loss of the shard's last 5 s | It covers the reporting gateway's losses, and resets only within 1 s |
+| One unrelated reconnect, 2 s earlier, ended the fault | The same | The same |
+| A stall of 9 players on three nodes was no mass loss | Only nodes counted | The shard counts too, which also works beside nodes of 0.5.0 |
+| A stall of 2 to 4% of a node's players was none | Standbys doubled the threshold | Main connections are also counted on their own |
+| The standby of a 900 ms link covered an outage of only 1.8 s | Its silence counted from the main connection's | It does so only on links of up to 160 ms, whose standby covers 2.7 s. The full 3 s would add 0.3 s to the p99 wait |
+| A player who returned 7 s before the time limit left no winner | The outage had to last until the limit | Any outage since the loss counts |
+
+Two finds stay open. A failover forgets the members of a mass loss, who then get 8.2 s; `PresumedFaultTest` expects that failure. And if the awaited player is the last of several clients to fall silent, there is no winner.

@@ -13,5 +13,5 @@ During an outage, `listAwaitedPlayers` and `progress` also stated the stopped ti
 
 **Tests.** `PresumedFaultTest`. The mixed cluster has only its regression case, because the fault is in how 0.4.0 reads the report.
 
-**Still open.** If the awaited player and all other clients are lost within a second, there is no winner. A stall of every proxy sends the same bytes, and there the brief forbids
+**Still open.** If the awaited player is lost within a second of the last of several clients, or is that last one, there is no winner. A stall of every proxy sends the same bytes, and there the brief forbids
 a ranking without the faster player. `KnownTimingIssuesTest` has that case.

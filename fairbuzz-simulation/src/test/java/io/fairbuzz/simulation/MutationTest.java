@@ -126,7 +126,10 @@ class MutationTest {
                 "$0 - 500_000",
                 WaitScenario.OUTAGE_AT_THE_PROMPT),
         IGNORE_THE_ROUND_TRIP_OF_AN_OUTAGE(
-                "gateway/ConnectionProber.java", "return outageMicros +", "$0 0 *", WaitScenario.OUTAGE_OF_A_SLOW_LINK),
+                "gateway/ConnectionProber.java",
+                "return outageMicros +",
+                "$0 0 *",
+                WaitScenario.OUTAGE_OF_A_SLOW_LINK_AT_THE_HEDGE),
         NEVER_PROMPT_A_STANDBY(
                 "primary/room/Hedger.java",
                 "subscribeStandby.accept(player, attachment);",
@@ -213,8 +216,7 @@ class MutationTest {
                 "{}",
                 WaitScenario.KILL_BESIDE_A_STALLED_STANDBY_OF_A_LARGE_GATEWAY),
         SKIP_THE_MASS_RESET("wait/ShardMonitor.java", "member.massReset = true;", "", WaitScenario.MASS_RESET),
-        IGNORE_A_MASS_LOSS(
-                "wait/MassLoss.java", "missingMembers.add(loss.getKey());", "", WaitScenario.LONG_STALL_OF_HALF),
+        IGNORE_A_MASS_LOSS("wait/MassLoss.java", "missingMembers.add(wait)", "false", WaitScenario.LONG_STALL_OF_HALF),
         NEVER_END_A_MASS_LOSS(
                 "wait/ShardMonitor.java", "massLoss.checkReturns(now);", "", WaitScenario.VANISH_IN_A_MASS_LOSS),
         IGNORE_FURTHER_ALARMS(

@@ -31,6 +31,10 @@ enum WaitScenario {
     HANDOFF(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(0, () -> run.stallLink(1950))),
     OUTAGE_AT_THE_PROMPT(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(0, () -> run.stallLink(2800))),
     OUTAGE_OF_A_SLOW_LINK(Setup.SLOW_LINK, Expectation.WIN, run -> run.scheduleAt(400, () -> run.stallLink(2800))),
+    OUTAGE_OF_A_SLOW_LINK_AT_THE_HEDGE(Setup.SLOW_LINK, Expectation.WIN, run -> {
+        run.scheduleAt(0, () -> run.stallConnections(0, false, 20_000));
+        run.scheduleAt(1300, () -> run.stallLink(2700));
+    }),
     OUTAGE_ACROSS_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(-1950, () -> run.stallLink(2700))),
     TIMEOUT_JUST_BEFORE_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> {
         run.excludeOtherPlayers();

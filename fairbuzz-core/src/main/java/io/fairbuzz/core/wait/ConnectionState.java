@@ -26,6 +26,9 @@ public class ConnectionState {
         }
     }
 
+    /** Identifies the connection's gateway in its reports of a mass loss. */
+    final Object gatewayKey;
+
     public final boolean joinedAsStandby;
     public CloseCause closeCause = CloseCause.RESET;
     /** Whether its own node had an alarm until it ended. */
@@ -44,7 +47,8 @@ public class ConnectionState {
 
     Liveness liveness = Liveness.RESPONSIVE;
 
-    protected ConnectionState(boolean standby, boolean away) {
+    protected ConnectionState(Object gatewayKey, boolean standby, boolean away) {
+        this.gatewayKey = gatewayKey;
         this.joinedAsStandby = standby;
         this.standby = standby;
         this.away = away;

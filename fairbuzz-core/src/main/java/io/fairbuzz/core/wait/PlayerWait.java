@@ -22,6 +22,7 @@ public final class PlayerWait<C extends ConnectionState> {
     /** In the order of their joins and promotions. */
     final List<C> connections = new ArrayList<>(2);
 
+    boolean seatReleased;
     boolean sessionHadStandby;
     long disconnectedAt;
     /** When a connection first fell silent or ended since the last join or recovery, or {@link Timeouts#NEVER}. */

@@ -98,6 +98,8 @@ public final class ShardMonitor {
     private long massResetReturnAt = Long.MIN_VALUE;
 
     private boolean inOutage;
+    /** The last time at which {@link #inOutage} was true, unless the primary's node has delayed joins since. */
+    long lastOutageAt = Long.MIN_VALUE;
     /** The player whose {@link PlayerWait#lostAt} was set last. */
     private @Nullable PlayerWait<?> latestLoss;
     /** When {@link #peerUnresponsiveAt} last began to advance. */
@@ -141,9 +143,9 @@ public final class ShardMonitor {
     }
 
     /** Records a node's {@link MassLossDetector#getMassLossAt}, on this clock. */
-    public void recordMassLoss(long massLossAt, long now) {
+    public void recordMassLoss(Object gatewayKey, long massLossAt, long now) {
         if (massLossAt != RemoteReading.NONE) {
-            massLoss.recordReport(massLossAt, member -> attributeToProxy(member, now));
+            massLoss.recordReport(gatewayKey, massLossAt, member -> attributeToProxy(member, now));
         }
     }
 
@@ -171,6 +173,7 @@ public final class ShardMonitor {
 
     /** Call when the seat of {@code wait} is released, so that its player cannot count twice toward an alarm. */
     public void removePlayer(PlayerWait<?> wait) {
+        wait.seatReleased = true;
         withdrawReset(wait);
         massLoss.removePlayer(wait);
         setDisconnected(wait, false);
@@ -220,6 +223,8 @@ public final class ShardMonitor {
         joinAlarmAt = localAlarm || (alarmAt == now && !replicaWorking) ? now : joinAlarmAt;
         checkReplicas(replicaHasTraffic, now);
         inOutage = checkOutage(hasClientTraffic, nodeHasTraffic, now) && !nodeHasTraffic && acceptingJoins;
+
+        lastOutageAt = inOutage ? now : acceptingJoins ? lastOutageAt : Long.MIN_VALUE;
         checkJoins(node.peerUnresponsive(), now);
         massLoss.checkReturns(now);
         checkedAt = now;
@@ -273,7 +278,13 @@ public final class ShardMonitor {
         }
         boolean reset = cause == CloseCause.RESET || cause == CloseCause.AMBIGUOUS;
         if (reset || cause == CloseCause.TIMEOUT) {
-            massLoss.recordLoss(wait, now);
+            massLoss.recordLoss(
+                    wait,
+                    connection.gatewayKey,
+                    reset,
+                    presentPlayerCount,
+                    now,
+                    member -> attributeToProxy(member, now));
         }
         if (!reset) {
             return;

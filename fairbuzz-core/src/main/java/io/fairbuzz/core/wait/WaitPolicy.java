@@ -94,11 +94,12 @@ public final class WaitPolicy {
         return wait.hasSessionEnded() || wait.isAway() || (wait.crashed && wait.connections.isEmpty());
     }
 
-    /** Returns whether the shard is in an outage that began too late to explain the player's loss, so that they may have gone. */
-    public boolean wasLostBeforeOutage(PlayerWait<?> wait, long now) {
-        return monitor.isInOutage()
-                && wait.cause != Cause.NODE_FAULT
-                && monitor.clock.getElapsedMicros(wait.lostAt, now) > ShardMonitor.SEPARATE_LOSS_MICROS;
+    /** Returns whether the shard has had an outage that began too late to explain the player's loss, so that they may have gone. */
+    public boolean wasLostBeforeOutage(PlayerWait<?> wait) {
+        return wait.cause != Cause.NODE_FAULT
+                && monitor.lastOutageAt > wait.lostAt
+                && monitor.clock.getElapsedMicros(wait.lostAt, monitor.lastOutageAt)
+                        > ShardMonitor.SEPARATE_LOSS_MICROS;
     }
 
     /** Adds a spectator's connection, for which no rule applies. */

@@ -231,6 +231,74 @@ class PresumedFaultTest {
                 .isZero();
     }
 
+    /** The loss is 3 s before a mass loss on its own node, 3 s after one, or simultaneous with one on another node. */
+    @ParameterizedTest
+    @CsvSource({"true, 0, 3000", "true, 3000, 0", "false, 0, 0"})
+    void unrelatedMassLossHoldsNoRoom(boolean sameNode, int lossMillis, int massLossMillis) {
+        List<TestConnection> spectators = shard.joinSpectators(sameNode ? shard.gatewayA : shard.gatewayB, 10);
+        openQuestionAndAnswer(4000);
+        shard.runAfter(lossMillis, () -> missing.session.onClosed(false));
+        shard.runAfter(massLossMillis, () -> spectators.forEach(spectator -> spectator.session.onClosed(false)));
+
+        assertRulingAfter(lossMillis + 8000, lossMillis + 8500, Reason.PLAYERS_AWAY);
+    }
+
+    @Test
+    void earlierReconnectDoesNotEndAMassLoss() {
+        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, 10);
+        TestConnection bystander = shard.joinPlayer(shard.gatewayA, "bystander");
+        openQuestionAndAnswer(4000);
+        bystander.session.onClosed(false);
+        shard.joinPlayer(shard.gatewayA, "bystander").session.onPass(1, shard.now, shard.now);
+        shard.advanceMillis(2000);
+        missing.session.onClosed(false);
+        spectators.forEach(spectator -> spectator.session.onClosed(false));
+
+        assertRulingAfter(44_000, 45_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void shardAddsUpTheLossesOfItsNodes() {
+        List<TestConnection> lost = IntStream.range(0, 8)
+                .mapToObj(index -> shard.joinPlayer(index < 4 ? shard.gatewayA : shard.gatewayB, "lost" + index))
+                .toList();
+        openQuestionAndAnswer();
+        missing.session.onPass(1, shard.now, shard.now);
+        lost.forEach(connection -> connection.session.onClosed(false));
+
+        assertRulingAfter(43_000, 44_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void returnOfAnotherPlayerJustBeforeTheLimitLeavesAWinner() {
+        TestConnection last = shard.joinPlayer(shard.gatewayB, "last");
+        openQuestionAndAnswer();
+        last.sendAnswer(400);
+        for (TestConnection connection : List.of(missing, other, last)) {
+            connection.silent = true;
+            shard.advanceMillis(1500);
+        }
+        shard.advanceMillis(53_000);
+        shard.joinPlayer(shard.gatewayB, "other");
+
+        assertRulingAfter(5000, 6000, Reason.UNCONFIRMED);
+    }
+
+    /** Known issue: only the primary's memory holds the members of a mass loss. */
+    @Test
+    void massLossOutlastsAFailover() {
+        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, 10);
+        openQuestionAndAnswer();
+        missing.session.onClosed(false);
+        spectators.forEach(spectator -> spectator.session.onClosed(false));
+        shard.advanceMillis(3000);
+        shard.failOver();
+        shard.advanceMillis(20_000);
+
+        KnownTimingIssuesTest.expectFailure(
+                () -> assertThat(shard.getJudgedRuling(1)).isNull());
+    }
+
     private void createRoom(int maxLinkDelayMillis) {
         shard = new ShardFixture(new RoomSettings(1_000_000, maxLinkDelayMillis * 1000L));
         missing = shard.joinPlayer(shard.gatewayA, "missing");
@@ -238,8 +306,12 @@ class PresumedFaultTest {
     }
 
     private void openQuestionAndAnswer() {
+        openQuestionAndAnswer(600);
+    }
+
+    private void openQuestionAndAnswer(int windowMillis) {
         shard.advanceMillis(5000);
-        shard.openQuestion(1, 600);
+        shard.openQuestion(1, windowMillis);
         shard.advanceMillis(300);
         other.sendAnswer(300);
         shard.advanceMillis(100);

@@ -193,9 +193,8 @@ final class RoundWait {
     }
 
     private boolean mayAwaitedPlayersHaveGone() {
-        long now = clock.readClock();
         return awaitedCount == 0
-                || streamAwaitedPlayers().allMatch(player -> roster.policy.wasLostBeforeOutage(player.wait, now));
+                || streamAwaitedPlayers().allMatch(player -> roster.policy.wasLostBeforeOutage(player.wait));
     }
 
     private Stream<Player> streamAwaitedPlayers() {
