@@ -69,6 +69,7 @@ In `bugs/`:
 - 2027-01-10 [Players alone could leave a question without a winner](bugs/players-alone-leave-no-winner.md)
 - 2027-01-10 [Timeouts that a failover forgot, and a dead machine that held closed pages](bugs/timeouts-forgotten-by-a-failover.md)
 - 2027-01-10 [Timeouts that trusted a link's best past](bugs/timeouts-from-a-links-best-past.md)
+- 2027-01-10 [The test of a primary without a quorum raced with a redirect](bugs/quorum-probe-races-redirect.md)
 
 ## Reaction times, flags and verification
 
@@ -450,6 +451,7 @@ In `bugs/`:
 - 2027-01-09 [A shard that never formed blocked backups and room lists](bugs/unformed-shard.md)
 - 2027-01-10 [Rebuilds stalled behind stopped shards and control leader changes](bugs/rebuild-stalls.md)
 - 2027-01-10 [Nodes that did not start, and false reports](bugs/starts-and-false-reports.md)
+- 2027-01-10 [A replaced node's first process still voted](bugs/two-processes-with-one-id.md)
 
 ## Upgrades and stored formats
 

@@ -151,8 +151,12 @@ export const OUTAGE_PROBES = {
         responses.filter(({ status }) => !isRetryable(status)),
         [],
       );
+      // The node sends the join elsewhere after about 3 s, which is also how long those requests take.
+      const newFrames = clients.flatMap((client, index) =>
+        client.frames.slice(frameCounts[index]).filter(({ type }) => client !== joining || type !== 'move'),
+      );
       assert.deepEqual(
-        clients.flatMap(({ frames }, index) => frames.slice(frameCounts[index])).filter(({ type }) => type !== 'ping'),
+        newFrames.filter(({ type }) => type !== 'ping'),
         [],
       );
     });
