@@ -62,7 +62,7 @@ to each answer's prompt delay, as in a show. It is logged with the answer, so ea
 | A shard is silent | Open the others after 200 ms and assume a first attempt, which verified a leaked answer in a retry, and gave a head start at every failover. Or wait | Wait up to 2.5 s, which covers a failover, and repeat a slow survey so that its duration is no head start. After that, assume a reveal |
 | Some rooms await a release | Let their shard wait, which delayed a third of a show for one room. Or open the others | Each room waits alone. The node splits the request, so an earlier release's primary needs no new reply |
 | All rooms await a release | Predict the release in the survey, which counts its drift margin as a head start. Or survey again | Survey again after each wait, until one room has opened |
-| In a split opening, one room is free and all linked rooms wait | Open it, which the other requests would not see. Name every room in every request, which is quadratic. Or wait | Wait until one linked room is free |
+| In a split opening, one room is free and all linked rooms wait | Open it, which the other requests would not see. Name every room in every request, which is quadratic. Or wait | Wait until one linked room can open. A first version took a closed room for free, which a model tester showed |
 | A small head start | Ignore up to 200 ms, as for a stalled prompt. Or count all of it | Count all. A verified win promises 50 ms, and ignoring 200 ms would make that 250 ms |
 
 | To link batches and retries | Finding |
@@ -96,6 +96,9 @@ declared its latencies invalid. It found no broken promise. No run without withh
 | Winners whose answer may follow a reveal | 26 of 1,974 |
 | Those who would otherwise have been verified | 1 |
 
+The head start was measured once for each version on a loaded machine, with 1,200 fiber players in 200 rooms and 8 bulk openings. The verified honest
+wins fell from 1,579 to 1,575 of 1,579, and the median lag of a prompt rose from 23 to 30 ms. It is not measured at 4,000 rooms.
+
 ## Limits
 
 - Requests that share no room and name none in `other_rooms` are separate openings, unless one retries failed rooms on the same node.
@@ -103,7 +106,8 @@ declared its latencies invalid. It found no broken promise. No run without withh
 - So is a retry whose earlier rooms were all lost in a recovery.
 - If a shard with a named room does not reply within 2.5 s, the other rooms open then, and their wins are not verified.
 - If a shard's primary changes between the survey and the opening, a few milliseconds later, that shard's answers have `may_follow_reveal`.
-- The host clients link 16 rooms. A room that opens before all of them, as when those get 409, gives a head start that other requests do not count.
+- The host clients link 16 rooms. If none of them can open or awaits a release, the requests do not see each other's prompts or rulings.
+- With `on_release`, a host that releases one room while another is open reveals the answer, and no answer gets `may_follow_reveal` for it.
 - In one request, a room that is free opens at once. If all others still await a release, they open late, and their wins are not verified.
 
 ## Tests

@@ -433,11 +433,22 @@ public sealed interface HostReply extends Encodable {
         }
     }
 
-    /** None of the rooms could reveal within {@code secretMicros} of the request's arrival. The primary's clock {@code clockId} then reached {@code reading}. */
-    record OpeningsPrepared(long clockId, long reading, long secretMicros) implements HostReply {
+    /**
+     * None of the rooms could reveal within {@code secretMicros} of the request's arrival. The primary's clock {@code clockId} then reached {@code reading}.
+     *
+     * @param hasReadyLink whether one of the request's linked questions, which need protocol version 6, is opened or can open now
+     */
+    record OpeningsPrepared(long clockId, long reading, long secretMicros, boolean hasReadyLink) implements HostReply {
+        public OpeningsPrepared(long clockId, long reading, long secretMicros) {
+            this(clockId, reading, secretMicros, false);
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(150).writeNumber(clockId).writeNumber(reading).writeNumber(secretMicros);
+            writer.writeByte(hasReadyLink ? 152 : 150)
+                    .writeNumber(clockId)
+                    .writeNumber(reading)
+                    .writeNumber(secretMicros);
         }
     }
 
@@ -617,6 +628,7 @@ public sealed interface HostReply extends Encodable {
                         reader.readOptionalString());
             case 70 -> new Media(MediaAnnouncement.read(reader), new MediaProgress(reader.readInt(), reader.readInt()));
             case 150 -> new OpeningsPrepared(reader.readLong(), reader.readLong(), reader.readLong());
+            case 152 -> new OpeningsPrepared(reader.readLong(), reader.readLong(), reader.readLong(), true);
             case 151 -> new WithheldRulings(reader.readList(QuestionId::read));
             case 160 -> new ShowState(ShowDefinition.read(reader), ListedRoom.read(reader));
             case 161 -> new ShowList(reader.readList(ListedShow::read), reader.readBoolean());

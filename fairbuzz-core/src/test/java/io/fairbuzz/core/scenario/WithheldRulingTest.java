@@ -200,6 +200,33 @@ class WithheldRulingTest {
     }
 
     @Test
+    void linkIsReadyOnlyIfItsQuestionIsOpenedOrCanOpen() {
+        assertThat(isLinkReady(1)).isTrue();
+        assertThat(isLinkReady(2)).isFalse();
+
+        openQuestion(WINDOW_MILLIS);
+        shard.advanceMillis(50);
+        assertThat(isLinkReady(1)).isTrue();
+        assertThat(isLinkReady(2)).isFalse();
+
+        answerAt(ana, 300);
+        answerAt(ben, 600);
+        advanceTo(WINDOW_MILLIS + 100);
+        assertThat(isLinkReady(2)).isTrue();
+
+        shard.submitRequest(new HostRequest.CloseRoom(ROOM));
+        shard.advanceMillis(200);
+        assertThat(isLinkReady(2)).isFalse();
+    }
+
+    private boolean isLinkReady(int question) {
+        List<QuestionId> linked = List.of(new QuestionId(ROOM, question));
+        var reply = shard.submitRequest(new HostRequest.PrepareOpenings(linked, settings, linked));
+        shard.advanceMillis(10);
+        return ((HostReply.OpeningsPrepared) reply.join()).hasReadyLink();
+    }
+
+    @Test
     void retentionWaitsForTheRelease() {
         String roomId = "expiring";
         settings = new QuestionSettings("1", 60_000_000, 0, List.of("secret"), null, List.of(), BODY_HASH);

@@ -68,17 +68,17 @@ final class BulkOpeningRoutes {
 
     /**
      * The other requests of a split opening survey only the linked rooms, and would not learn of a room that opens before
-     * all of them. So no room opens while each of them waits for a release.
+     * all of them. So no room opens while none of them can, and one waits for a release.
      */
     private CompletableFuture<RevealBound> awaitLinkedRoom(
             RequestDecoder.BulkOpening opening, Cancellation cancellation, long startNanos) {
         RevealBound bound = createBound(opening);
-        return bound.listRulingsIfAllWait(opening.otherQuestions())
+        return bound.listRulingsUnlessLinkIsReady(opening.otherQuestions())
                 .thenCompose(withheld -> withheld.isEmpty()
                         ? CompletableFuture.completedFuture(bound)
                         : shards.getWaiter()
                                 .requireAnyRelease(withheld, cancellation, startNanos)
-                                .thenApplyAsync(_ -> createBound(opening), workers));
+                                .thenComposeAsync(_ -> awaitLinkedRoom(opening, cancellation, startNanos), workers));
     }
 
     private CompletableFuture<FullHttpResponse> openInShards(

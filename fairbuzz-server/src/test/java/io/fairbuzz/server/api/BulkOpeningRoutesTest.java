@@ -26,6 +26,7 @@ class BulkOpeningRoutesTest {
     private static final String PUNCTUAL = "r1-000000000000000a";
     private static final String LATE = "r1-000000000000000b";
     private static final String LATER = "r1-000000000000000c";
+    private static final String CLOSED = "r1-000000000000000d";
 
     @AutoClose
     private final ApiServer server = new ApiServer().admitEveryWrite();
@@ -57,9 +58,9 @@ class BulkOpeningRoutesTest {
     }
 
     @Test
-    void splitOpeningWaitsOnlyWhileEveryLinkedRoomDoes() throws Exception {
+    void splitOpeningWaitsOnlyUntilALinkedRoomCanOpen() throws Exception {
         withheld.addAll(List.of(new QuestionId(LATE, 1), new QuestionId(LATER, 1)));
-        linkedQuestions = List.of(new QuestionId(LATE, 2), new QuestionId(LATER, 2));
+        linkedQuestions = List.of(new QuestionId(LATE, 2), new QuestionId(LATER, 2), new QuestionId(CLOSED, 2));
         server.shard = request -> {
             if (request instanceof HostRequest.GetWithheldRulings && openedRoomIds.isEmpty()) {
                 withheld.remove(new QuestionId(LATE, 1));
@@ -131,7 +132,13 @@ class BulkOpeningRoutesTest {
             case HostRequest.PrepareOpenings prepare
             when !listBlocking(prepare.questions()).isEmpty() ->
                 new HostReply.WithheldRulings(listBlocking(prepare.questions()));
-            case HostRequest.PrepareOpenings _ -> new HostReply.OpeningsPrepared(1, 0, secretMicros);
+            case HostRequest.PrepareOpenings prepare ->
+                new HostReply.OpeningsPrepared(
+                        1,
+                        0,
+                        secretMicros,
+                        prepare.linkedQuestions().stream()
+                                .anyMatch(id -> !id.roomId().equals(CLOSED)));
             case HostRequest.OpenQuestions open
             when !listBlocking(open.questions()).isEmpty() ->
                 new HostReply.WithheldRulings(listBlocking(open.questions()));

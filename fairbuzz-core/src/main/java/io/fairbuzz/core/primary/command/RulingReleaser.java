@@ -136,7 +136,21 @@ final class RulingReleaser {
         for (QuestionId id : request.questions()) {
             revealAt = Math.min(revealAt, findEarliestReveal(id, request.settings(), linked.contains(id), arrivedAt));
         }
-        return new HostReply.OpeningsPrepared(environment.getClockId(), clock.readClock(), revealAt - arrivedAt);
+        return new HostReply.OpeningsPrepared(
+                environment.getClockId(),
+                clock.readClock(),
+                revealAt - arrivedAt,
+                linked.stream().anyMatch(this::isReady));
+    }
+
+    /** Returns whether {@code id} is opened, or can open now. */
+    private boolean isReady(QuestionId id) {
+        Room room = state.findRoom(id.roomId());
+        return room != null
+                && (id.question() <= room.getLastQuestion()
+                        || (id.question() == room.getLastRuled() + 1
+                                && state.isPlayable(room)
+                                && state.getWithheldRulings().findQuestion(id.roomId()) == 0));
     }
 
     /**

@@ -60,6 +60,7 @@ public final class RevealBound {
     private CompletableFuture<Long> surveyedEarliestAt;
 
     private boolean hasOpenedRoom;
+    private volatile boolean hasReadyLink;
 
     /**
      * Starts the first survey.
@@ -96,12 +97,15 @@ public final class RevealBound {
                 shard, Objects.requireNonNull(requestsByShard.get(shard)).retainQuestions(_ -> false)));
     }
 
-    /** Returns the withheld rulings that {@code questions} wait for, once the survey has ended, or none unless all of them wait. */
-    public CompletableFuture<List<QuestionId>> listRulingsIfAllWait(List<QuestionId> questions) {
-        List<QuestionId> previous = questions.stream()
-                .map(id -> new QuestionId(id.roomId(), id.question() - 1))
-                .toList();
-        return getEarliestTime().thenApply(_ -> withheldRulings.containsAll(previous) ? previous : List.of());
+    /** Returns the withheld rulings that the {@code linked} questions wait for, once the survey has ended, or none if one of them is ready. */
+    public CompletableFuture<List<QuestionId>> listRulingsUnlessLinkIsReady(List<QuestionId> linked) {
+        return getEarliestTime()
+                .thenApply(_ -> hasReadyLink
+                        ? List.of()
+                        : linked.stream()
+                                .map(id -> new QuestionId(id.roomId(), id.question() - 1))
+                                .filter(withheldRulings::contains)
+                                .toList());
     }
 
     /** Call when a room has the question. No later survey can then have a later result. */
@@ -159,6 +163,9 @@ public final class RevealBound {
                 return requestReport(shard, request.retainQuestions(id -> !blocked.contains(id)), firstSentAt);
             }
             HostReply.OpeningsPrepared prepared = (HostReply.OpeningsPrepared) reply;
+            if (prepared.hasReadyLink()) {
+                hasReadyLink = true;
+            }
             return completedFuture(new Report(
                     prepared.clockId(),
                     new RemoteReading(prepared.reading(), readClock()),
