@@ -3,6 +3,7 @@ package io.fairbuzz.core.scenario;
 import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
@@ -15,6 +16,7 @@ import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.core.host.RevealTime;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RoomSettings;
+import io.fairbuzz.core.model.Withholding;
 import io.fairbuzz.core.stream.SessionIdentity;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +199,27 @@ class WithheldRulingTest {
         assertThat(prepareOpening(reformatted).secretMicros()).isZero();
         assertThat(((HostReply.OpeningsPrepared) linked.join()).secretMicros()).isZero();
         assertThat(prepareOpening(translated).secretMicros()).isEqualTo(WINDOW_MILLIS * 1000);
+    }
+
+    /** Expected to fail: no room learns that the host has released another one. */
+    @Test
+    void answerAfterTheHostsReleaseOfAnotherRoomMayFollowAReveal() {
+        String emptyRoomId = "empty";
+        shard.submitRequest(new HostRequest.CreateRoom(emptyRoomId, new RoomSettings(1, 2)));
+        shard.advanceMillis(200);
+        openedAt = shard.now;
+        shard.submitRequest(new HostRequest.OpenQuestions(
+                List.of(FIRST, new QuestionId(emptyRoomId, 1)),
+                settings.withWithholding(Withholding.UNTIL_RELEASE),
+                Map.of(),
+                new RevealTime(shard.getClockId(), shard.now + WINDOW_MILLIS * 1000)));
+        advanceTo(500);
+        var release = shard.submitRequest(new HostRequest.ReleaseRuling(emptyRoomId, 1));
+        answerAt(ana, 2000);
+        assertThat(release).isCompletedWithValue(new HostReply.Created(false));
+        boolean mayFollowReveal = shard.getAnswer(1, "ana").judged().mayFollowReveal();
+
+        assertThatThrownBy(() -> assertThat(mayFollowReveal).isTrue()).isInstanceOf(AssertionError.class);
     }
 
     @Test
