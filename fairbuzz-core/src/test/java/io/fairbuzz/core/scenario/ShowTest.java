@@ -330,6 +330,8 @@ class ShowTest {
 
         assertThat(ben.frames).endsWith("ruling 1 winner=null UNRANKED");
         assertThat(ben.ruling.summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
+        assertThat(ben.outcome.correct()).isNull();
+        assertThat(ben.ruling.show().roomWinner()).isNull();
 
         show.submitRequest(new HostRequest.ReleaseRuling(EAST, 1));
         show.scheduleQuestion(createSettings(2, false, 0, 1));

@@ -80,10 +80,9 @@ record ShowFrames(
                         roomVisible ? roomOutcome.rank() : 0);
     }
 
-    /** The room has graded its answers, but the show has voided the question unranked, and the host may ask it again. */
+    /** The room has graded its answers, but the show ranks nobody, and the host may ask the question again. */
     private boolean hidesGrading() {
-        return verdict.isVoidedWithoutRanking()
-                && results.getHeader().evidence().reason().hasRanking();
+        return !verdict.ruling().hasRanking();
     }
 
     /** Returns null without judgements. */
