@@ -576,6 +576,7 @@ In `decisions/`:
 - 2027-01-10 [Review of the changes for shows and capacity](decisions/review-of-shows-and-capacity-changes.md)
 - 2027-01-10 [Review of the quiz and production changes](decisions/review-of-the-quiz-and-production-changes.md)
 - 2027-01-10 [The independent check of release 0.5.0](decisions/release-check-0.5.0.md)
+- 2027-01-10 [Review of the tests that changed in 0.6.0](decisions/review-of-changed-tests-0.6.0.md)
 
 In `bugs/`:
 
