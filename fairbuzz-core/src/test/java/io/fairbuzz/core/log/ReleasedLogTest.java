@@ -149,6 +149,7 @@ class ReleasedLogTest {
                         LogRecord.ReleaseRuling.class,
                         LogRecord.MarkArchived.class,
                         LogRecord.MarkRejoin.class,
+                        LogRecord.MarkTimeout.class,
                         LogRecord.SendMessage.class,
                         LogRecord.SetJoinCode.class,
                         LogRecord.AddGuest.class);
