@@ -3,7 +3,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { verifyShowCertificate } from '@fairbuzz/host-client';
 import { findOrCreateShow, inviteAudience } from './audience.js';
 import { startBackend } from './backend.js';
-import { applyRejection, createReview, listBannedIds, listConcerns, listQualificationConcerns } from './reviews.js';
+import { applyRejection, createReview, listBanConcerns, listConcerns, listQualificationConcerns } from './reviews.js';
 import { waitUntil } from './rooms.js';
 /** @import { QuestionBody } from '@fairbuzz/host-client' */
 
@@ -76,10 +76,7 @@ async function payJackpot() {
 /** Returns the review that the current outcome of the last question needs, if any. */
 async function findReview() {
   const outcome = await host.shows.getOutcome(showId, finalQuestion);
-  // A huge game has no list of bans, so its moderators must also disqualify a banned winner.
-  const roomId = outcome.winner_entry?.room_id;
-  const isBanned = roomId !== undefined && (await listBannedIds(host, roomId)).has(outcome.winner);
-  const concerns = listConcerns(outcome, isBanned);
+  const concerns = [...listConcerns(outcome, false), ...(await listBanConcerns(host, outcome))];
   if (outcome.winner !== null) {
     const qualifiers = plan.questions.slice(0, -1).map((_, index) => host.shows.getOutcome(showId, index + 1));
     concerns.push(...listQualificationConcerns(await Promise.all(qualifiers), outcome.winner, []));

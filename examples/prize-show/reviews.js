@@ -51,6 +51,22 @@ export async function listBannedIds(host, roomId) {
 }
 
 /**
+ * A huge game has no list of bans, so its moderators must also disqualify a banned winner.
+ * @param {HostClient} host
+ * @param {ShowOutcome} outcome
+ */
+export async function listBanConcerns(host, { winner, winner_entry }) {
+  if (winner_entry?.room_id === undefined) return [];
+  try {
+    return (await listBannedIds(host, winner_entry.room_id)).has(winner) ? ['banned'] : [];
+  } catch (error) {
+    // The room is deleted, or missing from a restored backup.
+    if (/** @type {{status?: number}} */ (error).status === 410) return ['bans_unknown'];
+    throw error;
+  }
+}
+
+/**
  * A judgement or a late answer can show afterward that `allowedIds` were the wrong finalists.
  * @param {(Outcome | ShowOutcome)[]} earlierOutcomes
  * @param {string} winnerId

@@ -10,3 +10,5 @@ Found by model testers, partly by reading.
 | A finalist was paid although a regrade had made their qualifying answer wrong | A regrade of an earlier round is a concern | `reviews.test.js` |
 | `national.js` paid a banned winner, because it never read the bans | It reads those of the winner's room, and checks the earlier rounds. A huge game has no list of bans | `national-show.test.js` |
 | The manual's `mayPay` accepted a verified win with `late_winners` | The expression includes every exception | |
+
+**A regression.** A model tester found that national.js exited at every start once the winner's room was deleted. That is now the concern `bans_unknown`. Test: `reviews.test.js`.

@@ -6,3 +6,6 @@
 - **Rejected.** `exact` grading would miss late answers in other spellings, and put every player's spelling on the screens.
 - **Test.** `grading-options.test.js` and `host-dialogs.spec.js`.
 - **Cost.** The host ticks "Sao Paulo" and "São Paulo" separately.
+
+**A regression.** A model tester found that the dialog listed every player who typed "5" beside a ticked "-5", and so exceeded the limit of 1,000.
+Two texts of printable ASCII are now known to differ. Test: `grading-options.test.js`.

@@ -10,6 +10,8 @@ A limit may not change in order to pass, and a replacement must be as strict. Ve
 | `sessions.spec.js`, a closed page: from 2-6 s to 7-11.2 s | The old bound excluded the 8.2 s of a reset. The new one admits it, so an unrecognized unload passes |
 | `WithheldRulingTest.preparationReportsAnEarlierOpeningOfTheSameQuestion` | Only the upper bound moved, so the range grew from 10 to 50 ms and admits the old value. A run gives 5,020 ms |
 
+Both were then tightened as the reviewer proposed. The browser test requires a timeout with the cause `closed`, and the range is 5,015 to 5,025 ms.
+
 ## Accepted
 
 | Change | Reason |

@@ -53,8 +53,12 @@ export function createAnswerKey(state, options, unlistedAnswers) {
   const correctChoices = [...new Set([...unlistedAnswers, ...keyOptions.map(({ text }) => text)])];
 
   const coarseKeys = new Set(correctChoices.map(createCoarseKey));
+  const nonAsciiKeys = new Set(correctChoices.filter((text) => !isPrintableAscii(text)).map(createCoarseKey));
+  // Two options of printable ASCII always differ for the server.
+  const mayEqualCorrectChoice = (/** @type {string} */ text) =>
+    (isPrintableAscii(text) ? nonAsciiKeys : coarseKeys).has(createCoarseKey(text));
   const rejectedOptions = options.filter(
-    (option) => grading !== 'exact' && !correctOptions.includes(option) && coarseKeys.has(createCoarseKey(option.text)),
+    (option) => grading !== 'exact' && !correctOptions.includes(option) && mayEqualCorrectChoice(option.text),
   );
   const acceptedIds = new Set(correctOptions.flatMap(({ isCorrect, playerIds }) => (isCorrect ? [] : playerIds)));
   const rejectedIds = [
@@ -66,6 +70,11 @@ export function createAnswerKey(state, options, unlistedAnswers) {
     correct_players: correctPlayers,
     incorrect_players: [...new Set(rejectedIds)],
   };
+}
+
+/** @param {string} text */
+function isPrintableAscii(text) {
+  return /^[ -~]*$/.test(text);
 }
 
 /**

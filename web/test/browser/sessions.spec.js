@@ -162,7 +162,18 @@ test('wall-clock steps of one hour during a question change no ranking', async (
   expect((await room.waitForRuling()).ranking.map((entry) => entry.player_id)).toEqual(['ada', 'bo']);
 });
 
-test('a closed page is awaited only for the time of a reload', async ({ room, joinPlayer }) => {
+test('a closed page is awaited only for the time of a reload', async ({ cluster, room, joinPlayer }) => {
+  const countUnloadTimeouts = async () => {
+    const headers = { Authorization: `Bearer ${cluster.apiKey}` };
+    const texts = await Promise.all(
+      cluster.nodes.map(async ({ http_url }) => (await fetch(`${http_url}/metrics`, { headers })).text()),
+    );
+    return texts.reduce(
+      (sum, text) => sum + Number(/^fairbuzz_player_timeouts_total\{.*cause="closed".*\} (.+)$/m.exec(text)?.[1]),
+      0,
+    );
+  };
+  const initialCount = await countUnloadTimeouts();
   const [ada] = [await joinPlayer('ada'), await joinPlayer('bo')];
   await ada.waitForStandby();
   await room.openQuestion({ answer_window_ms: 1500 });
@@ -174,6 +185,8 @@ test('a closed page is awaited only for the time of a reload', async ({ room, jo
   // A reload gets 7.3 s. A silent player without a standby would get 11.2 s.
   expect(performance.now() - openedAtMs).toBeGreaterThan(7000);
   expect(performance.now() - openedAtMs).toBeLessThan(11_200);
+  // A reset would get 8.2 s, with the cause `lost`.
+  expect(await countUnloadTimeouts()).toBeGreaterThan(initialCount);
 });
 
 for (const action of ['navigate', 'close']) {

@@ -9,7 +9,7 @@ import { createInterface } from 'node:readline';
 import { test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { readTransactions } from '../../../examples/prize-show/ledger.js';
-import { applyRejection, listReviews } from '../../../examples/prize-show/reviews.js';
+import { applyRejection, listBanConcerns, listReviews } from '../../../examples/prize-show/reviews.js';
 import { HostClient } from '../../host-client/index.js';
 import { joinRoom } from '../../sdk/index.js';
 import { Cluster } from '../browser/support/cluster.js';
@@ -170,4 +170,16 @@ test('a late winner of a question without a winner is reviewed, and a rejection 
   for (const review of await listReviews(host, 'r1')) await applyRejection(host, review);
 
   assert.deepEqual(voids, [['r1', 1, 'Rejected in review']]);
+});
+
+test("a show's winner whose room is deleted needs a review", async () => {
+  /** @type {any} */
+  const host = {
+    listPlayers: () => {
+      throw Object.assign(new Error('room_deleted'), { status: 410 });
+    },
+  };
+  /** @type {any} */
+  const outcome = { winner: 'ann', winner_entry: { room_id: 'deleted' } };
+  assert.deepEqual(await listBanConcerns(host, outcome), ['bans_unknown']);
 });

@@ -69,3 +69,12 @@ test('a later tick accepts a spelling that an earlier grading rejected', () => {
   assert.deepEqual(gradeAnswers(state, [['ano', false]], {}), [['año'], ['p0']]);
   assert.deepEqual(gradeAnswers(state, [['ano', false]], { ano: true }), [['año', 'ano'], []]);
 });
+
+test('players of a wrong ASCII answer that differs only in punctuation are not listed', () => {
+  /** @type {[string, boolean][]} */
+  const choices = [
+    ['5', false],
+    ['-5', false],
+  ];
+  assert.deepEqual(gradeAnswers(createState({ grading: 'host' }), choices, { '-5': true }), [['-5'], []]);
+});

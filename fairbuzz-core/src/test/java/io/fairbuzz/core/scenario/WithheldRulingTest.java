@@ -371,7 +371,7 @@ class WithheldRulingTest {
         playQuestion(8000);
 
         advanceTo(3000);
-        assertThat(prepareOpening(settings).secretMicros()).isBetween(4_990_000L, 5_040_000L);
+        assertThat(prepareOpening(settings).secretMicros()).isBetween(5_015_000L, 5_025_000L);
         assertThat(prepareOpening(settings.withoutCorrectChoices()).secretMicros())
                 .isEqualTo(WINDOW_MILLIS * 1000);
 
