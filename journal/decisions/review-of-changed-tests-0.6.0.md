@@ -10,8 +10,6 @@ A limit may not change in order to pass, and a replacement must be as strict. Ve
 | `sessions.spec.js`, a closed page: from 2-6 s to 7-11.2 s | The old bound excluded the 8.2 s of a reset. The new one admits it, so an unrecognized unload passes |
 | `WithheldRulingTest.preparationReportsAnEarlierOpeningOfTheSameQuestion` | Only the upper bound moved, so the range grew from 10 to 50 ms and admits the old value. A run gives 5,020 ms |
 
-Both were then tightened as the reviewer proposed. The browser test requires a timeout with the cause `closed`, and the range is 5,015 to 5,025 ms.
-
 ## Accepted
 
 | Change | Reason |
@@ -32,3 +30,14 @@ Both were then tightened as the reviewer proposed. The browser test requires a t
 | `ShowTest`, `RejoinTest`, `reviews.test.js`, `waiting.spec.js`, `host-results.test.js`, `question-table.test.js` | They follow intended changes, and are as strict or stricter |
 | Browser tests wait for a rival's reaction time | That establishes their premise, and changes no assertion |
 | `ArchiveWriterTest`, reconnect scenarios, fixtures and helpers | Renames, comments, new parameters and additions |
+
+## Later changes, up to 4b658c8b
+
+All are accepted, by reading.
+
+| Change | Reason |
+|---|---|
+| Both rejected tests | The closed page must now time out with the cause `closed`. The range is 10 ms wide again |
+| The quorum probe in `outages.js` allows `move` | Only for the client whose join waits. A welcome, receipt or ruling still fails it |
+| Two mutations, `BulkOpeningRoutesTest`, `PeerAddressesTest`, `ShowTest`, `ReleasedLogTest` | They follow the code, or add a scenario or an assertion |
+| The stored fixture of format 6 is regenerated | That format is unreleased |
