@@ -70,6 +70,7 @@ In `bugs/`:
 - 2027-01-10 [Timeouts that a failover forgot, and a dead machine that held closed pages](bugs/timeouts-forgotten-by-a-failover.md)
 - 2027-01-10 [Timeouts that trusted a link's best past](bugs/timeouts-from-a-links-best-past.md)
 - 2027-01-10 [The test of a primary without a quorum raced with a redirect](bugs/quorum-probe-races-redirect.md)
+- 2027-01-10 [A stall between two pings got an answer refused](bugs/stall-between-two-pings.md)
 
 ## Reaction times, flags and verification
 
