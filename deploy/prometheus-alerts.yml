@@ -36,6 +36,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refused a late answer that would have won. Consider a larger min_allowance_ms."
+      - alert: FairbuzzRulingWithoutWinner
+        expr: increase(fairbuzz_ruling_wait_seconds_count{close_reason="time_limit"}[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} ended a question at the time limit, without a winner. Look for an overload or an outage."
       - alert: FairbuzzSlowRulings
         expr: histogram_quantile(0.99, rate(fairbuzz_ruling_wait_seconds_bucket{close_reason="all_responded"}[5m])) > 0.25
         for: 5m

@@ -58,7 +58,7 @@ final class PromptPacer {
             ShardStream stream = streams.removeFirst();
             long now = clock.readClock();
             boolean ready = stream.sessions.hasQueuedPrompts()
-                    && stream.sender.getReplyDelayMicros(now) <= Gateway.MAX_WORK_AGE_MICROS
+                    && !stream.sender.replyBacklog.updateHold(now)
                     && (!limitingDuty
                             || promptTime.getLevel(now) <= CREDIT_MICROS
                             || stream.sessions.getPromptDelayMicros() >= MAX_DUTY_DELAY_MICROS);

@@ -47,6 +47,10 @@ final class ShardFixture implements ReplicaEnvironment {
 
     long now = 1_000_000_000;
     boolean commitsHeld;
+    /** The time from an entry's proposal to its commit. Do not lower it while entries are delayed. */
+    long commitDelayMillis;
+
+    long deliveryCacheBytes = ReplicaEnvironment.super.getDeliveryCacheBytes();
     /** How late the replica that {@link #failOver} elects hears of each commit. */
     long followerLagMillis;
 
@@ -71,6 +75,7 @@ final class ShardFixture implements ReplicaEnvironment {
     private final Queue<Runnable> packets = new ArrayDeque<>();
     private final Queue<Map.Entry<Long, Runnable>> timers = new PriorityQueue<>(Map.Entry.comparingByKey());
     private final Queue<byte[]> uncommitted = new ArrayDeque<>();
+    private final Queue<byte[]> delayedEntries = new ArrayDeque<>();
     private final MemoryStore store = new MemoryStore();
     private final Archive archive = new Archive(store);
     private ShardReplica replica = new ShardReplica(this, new ShardState(archive), false);
@@ -342,7 +347,17 @@ final class ShardFixture implements ReplicaEnvironment {
 
     @Override
     public void appendEntry(long entryTerm, byte[] entry) {
-        uncommitted.add(entry);
+        if (commitDelayMillis == 0) {
+            uncommitted.add(entry);
+        } else {
+            delayedEntries.add(entry);
+            runAfter(commitDelayMillis, () -> uncommitted.add(delayedEntries.remove()));
+        }
+    }
+
+    @Override
+    public long getDeliveryCacheBytes() {
+        return deliveryCacheBytes;
     }
 
     @Override

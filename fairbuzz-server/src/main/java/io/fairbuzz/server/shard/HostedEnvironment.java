@@ -130,6 +130,11 @@ final class HostedEnvironment implements ReplicaEnvironment {
     }
 
     @Override
+    public long getDeliveryCacheBytes() {
+        return services.openQuestionLimitBytes().getAsLong() / 4;
+    }
+
+    @Override
     public double getSeatBudgetUsage() {
         return services.seatBudgetUsage().getAsDouble();
     }

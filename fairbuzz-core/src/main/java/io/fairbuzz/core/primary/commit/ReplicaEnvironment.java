@@ -101,6 +101,11 @@ public interface ReplicaEnvironment {
         return 0;
     }
 
+    /** Returns the heap that the primary's rooms may use for values that they can read again from the archive. */
+    default long getDeliveryCacheBytes() {
+        return 16L << 20;
+    }
+
     /** Returns how many players one step of a ranking or fan-out handles. The other rooms are served between steps. */
     default int getStepPlayerCount() {
         return 1024;

@@ -14,39 +14,42 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /** Sends a stored value of a room to its main connections, in steps so that other rooms do not wait. */
 final class Announcer<T> {
     private final Roster roster;
     private final Function<String, T> readValue;
-    private final T initialValue;
+    private final ToIntFunction<T> getRevision;
     private final BiFunction<T, List<Integer>, PrimaryMessage> createMessage;
     private final ReplicaEnvironment environment;
     private final TimerQueue.Timer stepTimer;
     private final Queue<Attachment> recipients = new ArrayDeque<>(0);
-    /** Null until the first use. */
-    private @Nullable T cachedValue;
+    private final DeliveryCache.Entry<T> cachedValue;
+    /** The revision of the last {@link #refreshValue} that sent one, or 0. */
+    private int announcedRevision;
 
-    /** {@code readValue} takes the room ID, and {@code createMessage} the connections' handles. {@code initialValue} is never sent. */
+    /** {@code readValue} takes the room ID, and {@code createMessage} the connections' handles. Revision 0 is never sent. */
     Announcer(
             Roster roster,
             Function<String, T> readValue,
-            T initialValue,
+            ToIntFunction<T> getRevision,
+            DeliveryCache.Entry<T> cachedValue,
             BiFunction<T, List<Integer>, PrimaryMessage> createMessage,
             ReplicaEnvironment environment,
             TimerQueue timers) {
         this.roster = roster;
         this.readValue = readValue;
-        this.initialValue = initialValue;
+        this.getRevision = getRevision;
+        this.cachedValue = cachedValue;
         this.createMessage = createMessage;
         this.environment = environment;
         this.stepTimer = timers.createTimer(this::runStep);
     }
 
     void addRecipient(Attachment attachment) {
-        if (attachment.welcomed && !attachment.isStandby() && !getValue().equals(initialValue)) {
+        if (attachment.welcomed && !attachment.isStandby() && getRevision.applyAsInt(getValue()) > 0) {
             recipients.add(attachment);
             stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
         }
@@ -54,19 +57,17 @@ final class Announcer<T> {
 
     /** Sends the stored value to every connection, if it has changed. */
     void refreshValue() {
-        T stored = readValue.apply(roster.roomId);
-        if (!stored.equals(cachedValue)) {
-            cachedValue = stored;
+        int revision = getRevision.applyAsInt(cachedValue.putValue(readValue.apply(roster.roomId)));
+        if (revision != announcedRevision) {
+            announcedRevision = revision;
             recipients.clear();
             roster.listMembers().forEach(member -> member.getAttachments().forEach(this::addRecipient));
         }
     }
 
     T getValue() {
-        if (cachedValue == null) {
-            cachedValue = readValue.apply(roster.roomId);
-        }
-        return cachedValue;
+        T value = cachedValue.findValue();
+        return value == null ? cachedValue.putValue(readValue.apply(roster.roomId)) : value;
     }
 
     private void runStep() {

@@ -17,12 +17,27 @@ public final class RoomAnnouncements {
     private final Announcer<MediaAnnouncement> media;
     private final Announcer<HostMessage> message;
 
-    public RoomAnnouncements(Roster roster, RoomStore rooms, ReplicaEnvironment environment, TimerQueue timers) {
+    public RoomAnnouncements(
+            Roster roster, RoomStore rooms, DeliveryCache cache, ReplicaEnvironment environment, TimerQueue timers) {
         this.roster = roster;
         this.media = new Announcer<>(
-                roster, rooms::readMedia, MediaAnnouncement.NONE, PrimaryMessage.Media::new, environment, timers);
+                roster,
+                rooms::readMedia,
+                MediaAnnouncement::revision,
+                cache.createEntry(value -> value.urls().stream()
+                        .mapToLong(url -> DeliveryCache.LISTED_ID_BYTES + 2L * url.length())
+                        .sum()),
+                PrimaryMessage.Media::new,
+                environment,
+                timers);
         this.message = new Announcer<>(
-                roster, rooms::readMessage, HostMessage.NONE, PrimaryMessage.Message::new, environment, timers);
+                roster,
+                rooms::readMessage,
+                HostMessage::revision,
+                cache.createEntry(value -> 2L * value.json().length()),
+                PrimaryMessage.Message::new,
+                environment,
+                timers);
     }
 
     /** Call after each welcome, which a new primary or stream repeats. */

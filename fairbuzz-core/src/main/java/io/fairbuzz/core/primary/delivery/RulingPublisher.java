@@ -20,16 +20,18 @@ public final class RulingPublisher {
     private final ShardState state;
     private final RulingReplay replay;
 
-    /** Null unless this instance has seen the commit of the withheld ruling. */
-    private @Nullable Ranking withheldRanking;
+    /** Empty unless this instance has seen the commit of the withheld ruling. Its answers count as part of the seats. */
+    private final DeliveryCache.Entry<Ranking> withheldRanking;
 
     /** The connections that were welcomed while the ruling was withheld. They may need its recap. */
     private Set<Attachment> newConnections = new HashSet<>();
 
-    public RulingPublisher(String roomId, ShardState state, RulingReplay replay) {
+    public RulingPublisher(String roomId, ShardState state, RulingReplay replay, DeliveryCache cache) {
         this.roomId = roomId;
         this.state = state;
         this.replay = replay;
+        this.withheldRanking =
+                cache.createEntry(ranking -> ranking.getSettings().estimateHeapBytes());
     }
 
     /** Returns the number of the question that is ruled but withheld, or 0. */
@@ -40,7 +42,7 @@ public final class RulingPublisher {
     /** Returns the fan-out of a ruling that has just been committed, or null if it is withheld. */
     public @Nullable FanOut<?> publishRuling(Ranking ranking, List<Player> members) {
         if (findWithheldRuling() > 0) {
-            withheldRanking = ranking;
+            withheldRanking.putValue(ranking);
             return null;
         }
         return createFanOut(ranking.getShared().summary().question(), ranking, members);
@@ -48,10 +50,14 @@ public final class RulingPublisher {
 
     /** Returns the fan-out of the ruled {@code question}, whose release has just been committed. */
     public FanOut<?> releaseRuling(int question, List<Player> members) {
-        FanOut<?> fanOut = createFanOut(question, withheldRanking, members);
-        withheldRanking = null;
+        FanOut<?> fanOut = createFanOut(question, withheldRanking.findValue(), members);
+        clearWithheldRanking();
         newConnections = new HashSet<>();
         return fanOut;
+    }
+
+    public void clearWithheldRanking() {
+        withheldRanking.clearValue();
     }
 
     public void recordWelcome(Attachment attachment) {

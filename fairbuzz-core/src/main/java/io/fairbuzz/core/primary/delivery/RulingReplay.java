@@ -10,6 +10,7 @@ import io.fairbuzz.core.log.CurrentGrading;
 import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.CorrectPlayers;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.OutcomeNotice;
 import io.fairbuzz.core.model.PlayerOutcome;
@@ -28,10 +29,10 @@ import io.fairbuzz.core.stream.PrimaryMessage;
 import io.fairbuzz.core.stream.SessionIdentity;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +45,26 @@ public final class RulingReplay {
     private record SharedParts(
             RulingHeader header,
             SharedRuling ruling,
-            @Nullable QuestionSettings body,
+            @Nullable RecapBody body,
             @Nullable OutcomeNotice notice,
-            @Nullable ShowFrames show) {}
+            @Nullable ShowFrames show) {
+        /** Covers the header, the top ten and a reveal. */
+        private static final long RULING_BYTES = 4096;
+
+        long estimateHeapBytes() {
+            return RULING_BYTES
+                    + (body == null ? 0 : 2L * body.promptJson().length())
+                    + (notice == null ? 0 : estimateNoticeBytes(notice))
+                    + (show == null ? 0 : show.estimateHeapBytes());
+        }
+    }
+
+    /** The fields of {@link QuestionSettings} that a recap needs. The others can list thousands of players. */
+    private record RecapBody(String promptJson, long answerWindowMicros) {
+        RecapBody(QuestionSettings settings) {
+            this(settings.promptJson(), settings.answerWindowMicros());
+        }
+    }
 
     /** The fields of {@link Player} with the same names. */
     private record Recipient(String id, boolean spectator, int lastRuledBeforeSession) {}
@@ -54,12 +72,22 @@ public final class RulingReplay {
     private final String roomId;
     private final ShardState state;
     private final Archive archive;
-    private @Nullable SharedParts cachedParts;
+    private final DeliveryCache.Entry<SharedParts> cachedParts;
+    /** The outcomes of {@link #judgedQuestions}, in that order. */
+    private final DeliveryCache.Entry<List<OutcomeNotice>> cachedNotices;
 
-    /** The outcomes of the most recently judged questions, oldest first. Null until the first use. */
-    private @Nullable SequencedMap<Integer, OutcomeNotice> recentNotices;
+    /** The most recently judged questions, oldest first. Null until the first use. */
+    private @Nullable SequencedSet<Integer> judgedQuestions;
 
+    /** For a short use, during which nothing is evicted. */
     public RulingReplay(String roomId, ShardState state) {
+        this(roomId, state, new DeliveryCache(() -> Long.MAX_VALUE));
+    }
+
+    public RulingReplay(String roomId, ShardState state, DeliveryCache cache) {
+        this.cachedParts = cache.createEntry(SharedParts::estimateHeapBytes);
+        this.cachedNotices = cache.createEntry(notices ->
+                notices.stream().mapToLong(RulingReplay::estimateNoticeBytes).sum());
         this.roomId = roomId;
         this.state = state;
         this.archive = state.getArchive();
@@ -93,17 +121,13 @@ public final class RulingReplay {
                     new Recipient(player.id, player.spectator, question),
                     attachment,
                     question,
-                    requireNonNull(archive.findQuestionBody(header)),
+                    new RecapBody(requireNonNull(archive.findQuestionBody(header))),
                     choice);
         }
     }
 
     private void appendRecap(
-            Recipient player,
-            Attachment attachment,
-            int question,
-            QuestionSettings body,
-            @Nullable String boundChoice) {
+            Recipient player, Attachment attachment, int question, RecapBody body, @Nullable String boundChoice) {
         JudgedAnswer late = player.spectator() ? null : archive.findLateAnswer(roomId, question, player.id());
         String choice = late == null ? boundChoice : late.answer().choice();
         attachment.stream.appendMessage(new PrimaryMessage.Recap(
@@ -143,7 +167,7 @@ public final class RulingReplay {
         if (question > 0) {
             appendRuling(player, attachment, question);
         }
-        for (OutcomeNotice notice : getRecentNotices().values()) {
+        for (OutcomeNotice notice : listRecentNotices()) {
             if (notice.question() < Math.min(firstMissed, question) && mayHavePlayed(room, player, notice.question())) {
                 attachment.stream.appendMessage(
                         new PrimaryMessage.Outcome(attachment.handle, notice.selectRecipients(List.of(player.id()))));
@@ -181,29 +205,45 @@ public final class RulingReplay {
                 || archive.findDeparture(roomId, player.id()) >= question;
     }
 
+    private List<OutcomeNotice> listRecentNotices() {
+        if (getJudgedQuestions().isEmpty()) {
+            return List.of();
+        }
+        List<OutcomeNotice> notices = cachedNotices.findValue();
+        return notices != null
+                ? notices
+                : cachedNotices.putValue(getJudgedQuestions().stream()
+                        .map(question -> requireNonNull(loadParts(question).notice()))
+                        .toList());
+    }
+
+    private static long estimateNoticeBytes(OutcomeNotice notice) {
+        CorrectPlayers correct = notice.correctPlayers();
+        return DeliveryCache.LISTED_ID_BYTES
+                * (RulingSummary.TOP_COUNT
+                        + notice.otherDisqualified().size()
+                        + (correct == null ? 0 : correct.others().size()));
+    }
+
     /** The order of judgements is not stored, so a new primary starts with those of the latest questions. */
-    private SequencedMap<Integer, OutcomeNotice> getRecentNotices() {
-        if (recentNotices == null) {
-            recentNotices = new LinkedHashMap<>();
+    private SequencedSet<Integer> getJudgedQuestions() {
+        if (judgedQuestions == null) {
+            judgedQuestions = new LinkedHashSet<>();
             int lastRuled = requireNonNull(state.findRoom(roomId)).getLastRuled();
             for (int question = Math.max(1, lastRuled - MAX_MISSED_RULING_COUNT); question <= lastRuled; question++) {
                 ShowVerdict verdict = archive.getShows().findVerdict(roomId, question);
                 if (verdict == null
                         ? !archive.listJudgements(roomId, question).isEmpty()
                         : verdict.judgementCount() > 0) {
-                    recentNotices.put(
-                            question, requireNonNull(loadParts(question).notice()));
+                    judgedQuestions.add(question);
                 }
             }
         }
-        return recentNotices;
+        return judgedQuestions;
     }
 
     private void appendRuling(Recipient player, Attachment attachment, int question) {
-        SharedParts parts =
-                cachedParts != null && cachedParts.header().summary().question() == question
-                        ? cachedParts
-                        : loadParts(question);
+        SharedParts parts = getParts(question);
         if (question > attachment.knownRuling) {
             PlayerResult result = player.spectator() ? null : archive.findResult(parts.header(), player.id());
             if (result == null && !player.spectator()) {
@@ -240,12 +280,13 @@ public final class RulingReplay {
 
     /** Requires that {@code question} is ruled and has a judgement. */
     public void sendOutcome(int question, Roster roster) {
-        SequencedMap<Integer, OutcomeNotice> notices = getRecentNotices();
+        SequencedSet<Integer> questions = getJudgedQuestions();
         OutcomeNotice notice = requireNonNull(loadParts(question).notice());
-        notices.putLast(question, notice);
-        if (notices.size() > MAX_MISSED_RULING_COUNT + 1) {
-            notices.pollFirstEntry();
+        questions.addLast(question);
+        if (questions.size() > MAX_MISSED_RULING_COUNT + 1) {
+            questions.removeFirst();
         }
+        cachedNotices.clearValue();
         Map<GatewayStream, List<String>> recipientIds = new HashMap<>();
         if (notice.correctPlayers() != null) {
             for (Player member : roster.listMembers()) {
@@ -259,6 +300,11 @@ public final class RulingReplay {
                 .forEach(stream -> stream.sendMessage(new PrimaryMessage.Outcome(
                         PrimaryMessage.Outcome.ALL_CONNECTIONS,
                         notice.selectRecipients(recipientIds.getOrDefault(stream, List.of())))));
+    }
+
+    private SharedParts getParts(int question) {
+        SharedParts parts = cachedParts.findValue();
+        return parts != null && parts.header().summary().question() == question ? parts : loadParts(question);
     }
 
     private SharedParts loadParts(int question) {
@@ -285,13 +331,12 @@ public final class RulingReplay {
             @Nullable QuestionSettings body,
             @Nullable OutcomeNotice notice,
             @Nullable ShowFrames show) {
-        cachedParts = new SharedParts(
+        return cachedParts.putValue(new SharedParts(
                 header,
                 ruling,
-                body,
+                body == null ? null : new RecapBody(body),
                 notice == null ? null : CurrentGrading.addCorrectPlayers(archive, header, ruling, notice),
-                show);
-        return cachedParts;
+                show));
     }
 
     private static OutcomeNotice createNotice(SharedRuling ruling, List<StoredJudgement> judgements) {

@@ -37,6 +37,13 @@ record ShowFrames(
                                 verdict.ruling().winner()));
     }
 
+    long estimateHeapBytes() {
+        return (long) Integer.BYTES * results.getHeader().summary().rankedCount()
+                + DeliveryCache.LISTED_ID_BYTES
+                        * (verdict.disqualified().size()
+                                + verdict.ruling().choiceCounts().size());
+    }
+
     SharedRuling createRuling(QuestionSettings settings) {
         ShowRuling ruling = verdict.ruling();
         RulingSummary show = ruling.summary();

@@ -15,6 +15,7 @@ import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.primary.age.QuestionAges;
 import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
+import io.fairbuzz.core.primary.delivery.DeliveryCache;
 import io.fairbuzz.core.primary.delivery.FanOut;
 import io.fairbuzz.core.primary.delivery.RoomAnnouncements;
 import io.fairbuzz.core.primary.delivery.RoomStandings;
@@ -91,6 +92,7 @@ public final class PrimaryRoom {
             RulingPublisher publisher,
             StandingsPublisher standingsPublisher,
             Archive archive,
+            DeliveryCache cache,
             CommitPipeline pipeline,
             ReplicaEnvironment environment,
             ServiceClock clock,
@@ -102,7 +104,7 @@ public final class PrimaryRoom {
         this.publisher = publisher;
         this.standings = new RoomStandings(roster, archive, standingsPublisher);
         this.storedRoster = archive.getRoster();
-        this.announcements = new RoomAnnouncements(roster, archive.getRooms(), environment, timers);
+        this.announcements = new RoomAnnouncements(roster, archive.getRooms(), cache, environment, timers);
         this.tokenExpiries = new TokenExpiries(roster, archive);
         this.hedger = new Hedger(roster, environment, clock, this::queueWelcome);
         this.pipeline = pipeline;

@@ -7,6 +7,7 @@ import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
+import io.fairbuzz.core.primary.delivery.DeliveryCache;
 import io.fairbuzz.core.primary.delivery.RulingPublisher;
 import io.fairbuzz.core.primary.delivery.RulingReplay;
 import io.fairbuzz.core.primary.delivery.StandingsPublisher;
@@ -31,6 +32,7 @@ public final class RoomTable {
     private final ServiceClock clock;
     private final TimerQueue timers;
     private final ShardMonitor monitor;
+    private final DeliveryCache cache;
     private final Map<String, PrimaryRoom> rooms = new HashMap<>();
 
     public RoomTable(
@@ -46,6 +48,7 @@ public final class RoomTable {
         this.clock = clock;
         this.timers = timers;
         this.monitor = monitor;
+        this.cache = new DeliveryCache(environment::getDeliveryCacheBytes);
         this.standings = new StandingsPublisher(state, environment, timers);
     }
 
@@ -57,19 +60,24 @@ public final class RoomTable {
 
     public PrimaryRoom activateRoom(Room committed) {
         return rooms.computeIfAbsent(committed.getId(), roomId -> {
-            RulingReplay replay = new RulingReplay(roomId, state);
+            RulingReplay replay = new RulingReplay(roomId, state, cache);
+            RulingPublisher publisher = new RulingPublisher(roomId, state, replay, cache);
             return new PrimaryRoom(
                     new Roster(committed, state, environment, pipeline, clock, timers, monitor),
                     new ClosedQuestions(committed, state, pipeline, environment),
                     replay,
-                    new RulingPublisher(roomId, state, replay),
+                    publisher,
                     standings,
                     state.getArchive(),
+                    cache,
                     pipeline,
                     environment,
                     clock,
                     timers,
-                    () -> rooms.remove(roomId));
+                    () -> {
+                        rooms.remove(roomId);
+                        publisher.clearWithheldRanking();
+                    });
         });
     }
 
