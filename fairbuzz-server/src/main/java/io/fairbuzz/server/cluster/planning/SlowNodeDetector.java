@@ -30,7 +30,7 @@ final class SlowNodeDetector {
 
     /** Applies if the median node has no time to spare. Lags then vary widely by chance, and each move adds work. */
     private static final int OVERLOADED_SLOW_RATIO = 5;
-    /** At most one in this many members is slow, which bounds what the others must take. */
+    /** At most one in this many members is too slow to lead, and as many more are slow. That bounds what the others must take. */
     private static final int MEMBERS_PER_SLOW_NODE = 8;
 
     /** A leader transfer can disturb open questions, so it needs at least this lag. */
@@ -78,6 +78,9 @@ final class SlowNodeDetector {
         long slowCount = map.members.values().stream()
                 .filter(member -> member.isAvailable() && member.slowLevel() > 0)
                 .count();
+        long relievedCount = map.members.values().stream()
+                .filter(member -> member.isAvailable() && member.isTooSlowToLead())
+                .count();
         List<Member> slowestFirst = map.members.values().stream()
                 .sorted(Comparator.comparingInt(member ->
                         -samples.getOrDefault(member.nodeId(), NO_SAMPLE).lagMillis()))
@@ -90,7 +93,15 @@ final class SlowNodeDetector {
                 history.lastSequence = sample.sequence();
                 level = judgeBurst(history, level, sample.lagMillis(), lags[(lags.length - 1) / 2]);
             }
-            if (member.slowLevel() == 0 && level > 0 && slowCount++ * MEMBERS_PER_SLOW_NODE >= map.members.size()) {
+            boolean losesLeadership = !member.isTooSlowToLead() && level > Member.MAX_LEADER_SLOW_LEVEL;
+            if (losesLeadership && relievedCount++ * MEMBERS_PER_SLOW_NODE >= map.members.size()) {
+                losesLeadership = false;
+                level = Member.MAX_LEADER_SLOW_LEVEL;
+            }
+            if (member.slowLevel() == 0
+                    && level > 0
+                    && slowCount++ * MEMBERS_PER_SLOW_NODE >= map.members.size()
+                    && !losesLeadership) {
                 level = 0;
             }
             map.putMember(member.withSlowLevel(lowerLevelIfDue(history, level)));

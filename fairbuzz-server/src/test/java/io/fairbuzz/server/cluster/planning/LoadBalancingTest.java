@@ -220,6 +220,29 @@ class LoadBalancingTest {
     }
 
     @Test
+    void slightlySlowNodesDoNotPreventTheReliefOfAStarvedOne() {
+        fillNodes();
+        playRounds(3, nodeId -> Map.of("n2", 60, "n3", 60).getOrDefault(nodeId, 20));
+
+        playRounds(3, nodeId -> Map.of("n1", 900, "n2", 60, "n3", 60).getOrDefault(nodeId, 20));
+
+        assertThat(cluster.map.members)
+                .filteredOn(Member::isTooSlowToLead)
+                .map(Member::nodeId)
+                .containsExactly("n1");
+    }
+
+    @Test
+    void relievesAtMostAnEighthOfTheNodesOfLeadership() {
+        fillNodes();
+        playRounds(3, nodeId -> Map.of("n2", 60, "n3", 60).getOrDefault(nodeId, 20));
+
+        playRounds(6, nodeId -> Set.of("n1", "n2", "n3", "n4").contains(nodeId) ? 900 : 20);
+
+        assertThat(cluster.map.members).filteredOn(Member::isTooSlowToLead).hasSize(2);
+    }
+
+    @Test
     void ignoresOneSlowBurstAndAnEquallySlowCluster() {
         fillNodes();
 
