@@ -1508,6 +1508,7 @@ components:
       properties:
         player_id: {$ref: "#/components/schemas/PlayerId"}
         presence: {type: string, description: "invited, present, away, left or banned."}
+        disconnected: {type: boolean, description: "True if a present player's client has closed, so that the room only awaits a reload. Otherwise absent."}
         ban_reason: {type: string}
     RoomPage:
       type: object

@@ -34,6 +34,7 @@
  * @typedef {object} PlayerState
  * @property {string} player_id
  * @property {'invited' | 'present' | 'away' | 'left' | 'banned'} presence
+ * @property {boolean} [disconnected] A present player's client has closed, so that the room only awaits a reload.
  * @property {string} [ban_reason]
  */
 

@@ -111,7 +111,7 @@ export class PlayerPanel {
    * @param {PlayerState} player
    * @param {JoinLink | undefined} link
    */
-  #createPlayerItem({ player_id: playerId, presence }, link) {
+  #createPlayerItem({ player_id: playerId, presence, disconnected }, link) {
     const { client, roomId, refreshView } = this.#context;
     const createButton = (/** @type {string} */ label, /** @type {() => Promise<unknown>} */ action) =>
       createActionButton(label, { class: 'text-button write-control', 'aria-label': `${label}: ${playerId}` }, () =>
@@ -124,7 +124,7 @@ export class PlayerPanel {
             link ? '' : createButton('Show link', () => this.#showLink(playerId)),
             createButton('Remove', () => this.#removePlayer(playerId)),
           ];
-    const [label, severity] = PRESENCE_BADGES[presence] ?? [presence];
+    const [label, severity] = PRESENCE_BADGES[disconnected ? 'away' : presence] ?? [presence];
     return createElement(
       'li',
       {},

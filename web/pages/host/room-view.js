@@ -105,7 +105,7 @@ export class RoomView {
     ]);
     const message = parseMessage(sentMessage?.message);
     if (!this.#signal.aborted) saveCurrentRoom(room);
-    const absentCount = players.filter((player) => player.presence === 'away').length;
+    const absentCount = players.filter((player) => player.presence === 'away' || player.disconnected).length;
     const connectedCount = Math.max(0, room.player_count - absentCount);
     const state = room.closed ? 'Ended: all results are final' : `${formatCount(connectedCount, 'player')} connected`;
     setText(this.#name, room.name ?? 'Room');

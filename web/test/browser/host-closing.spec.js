@@ -29,6 +29,23 @@ test('the host sees for whom a question waits, and closes it', async ({ context,
   });
 });
 
+test('a page that closes in the answer window is disconnected until it returns', async ({ host, room, joinPlayer }) => {
+  const [ada] = [await joinPlayer('Ada'), await joinPlayer('Bo')];
+  const joinUrl = ada.page.url();
+  const players = host.page.locator('#players li');
+  await room.openQuestion({ answer_window_ms: 120_000 });
+  await host.openRoom(room.getHostUrl());
+  await expect(ada.buzzer).toBeVisible();
+
+  await ada.page.goto('about:blank');
+  await expect(players).toHaveText([/Adadisconnected/, /Bojoined/]);
+  await expect(host.summary).toContainText('1 player connected');
+
+  await ada.joinRoom(joinUrl);
+  await expect(players).toHaveText([/Adajoined/, /Bojoined/]);
+  await expect(host.summary).toContainText('2 players connected');
+});
+
 test('every screen states an early close without a winner', async ({ host, room, joinPlayer, openPhone }) => {
   const ada = await joinPlayer('Ada');
   const screen = await openPhone(await room.createSpectatorUrl());

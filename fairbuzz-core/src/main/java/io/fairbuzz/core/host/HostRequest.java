@@ -425,10 +425,23 @@ public sealed interface HostRequest extends Encodable {
     }
 
     /** Answered with {@link HostReply.PlayerList}. */
-    record ListPlayers(String roomId, String afterPlayerId, int limit) implements HostRequest {
+    record ListPlayers(String roomId, String afterPlayerId, int limit, boolean reportsDisconnects)
+            implements HostRequest {
+        public ListPlayers(String roomId, String afterPlayerId, int limit) {
+            this(roomId, afterPlayerId, limit, false);
+        }
+
+        @Override
+        public int getProtocolVersion() {
+            return reportsDisconnects ? NodeProtocol.VERSION_6 : NodeProtocol.VERSION_4;
+        }
+
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(19).writeString(roomId).writeString(afterPlayerId).writeNumber(limit);
+            writer.writeByte(reportsDisconnects ? 23 : 19)
+                    .writeString(roomId)
+                    .writeString(afterPlayerId)
+                    .writeNumber(limit);
         }
     }
 
@@ -913,6 +926,7 @@ public sealed interface HostRequest extends Encodable {
             case 17 -> new AppendEmptyEntry();
             case 18 -> new ListRooms(reader.readString(), reader.readInt());
             case 19 -> new ListPlayers(reader.readString(), reader.readString(), reader.readInt());
+            case 23 -> new ListPlayers(reader.readString(), reader.readString(), reader.readInt(), true);
             case 20 -> new ListQuestions(reader.readString(), reader.readInt(), reader.readInt());
             case 21 -> new GetQuestion(reader.readString(), reader.readInt());
             case 22 -> new ListAnswers(reader.readString(), reader.readInt(), reader.readInt(), reader.readInt());

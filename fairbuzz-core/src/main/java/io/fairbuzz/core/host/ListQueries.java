@@ -61,7 +61,7 @@ final class ListQueries {
                 return new QueryStep.Done(new HostReply.PlayerList(
                         entries.stream()
                                 .limit(request.limit())
-                                .map(entry -> describePlayer(live, entry))
+                                .map(entry -> describePlayer(live, entry, request.reportsDisconnects()))
                                 .toList(),
                         entries.size() > request.limit()));
             });
@@ -170,11 +170,13 @@ final class ListQueries {
                         live.getOpenQuestion() != null);
     }
 
-    private static ListedPlayer describePlayer(@Nullable Room live, RosterEntry entry) {
+    private static ListedPlayer describePlayer(@Nullable Room live, RosterEntry entry, boolean reportsDisconnects) {
         Seat seat = live == null ? null : live.findSeat(entry.playerId());
         ListedPlayer.Presence presence;
         if (entry.banReason() != null) {
             presence = ListedPlayer.Presence.BANNED;
+        } else if (reportsDisconnects && seat != null && seat.sessionEnded() && !seat.away()) {
+            presence = ListedPlayer.Presence.DISCONNECTED;
         } else if (seat != null) {
             presence = seat.away() ? ListedPlayer.Presence.AWAY : ListedPlayer.Presence.PRESENT;
         } else {

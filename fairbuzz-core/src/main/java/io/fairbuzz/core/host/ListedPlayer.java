@@ -14,7 +14,9 @@ public record ListedPlayer(
         PRESENT,
         AWAY,
         LEFT,
-        BANNED
+        BANNED,
+        /** Publicly {@code present}: the client has closed its connections, but is still awaited. Only if {@code reportsDisconnects}. */
+        DISCONNECTED
     }
 
     public static ListedPlayer read(BinaryReader reader) {

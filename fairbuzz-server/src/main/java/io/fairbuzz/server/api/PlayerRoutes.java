@@ -6,8 +6,10 @@ import static io.fairbuzz.server.api.json.RouteParameters.getTextCursor;
 import static io.fairbuzz.server.api.json.RouteParameters.parseListLimit;
 import static io.fairbuzz.server.api.json.RouteParameters.parsePlayerId;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
+import io.fairbuzz.core.host.ListedPlayer;
 import io.fairbuzz.protocol.host.PlayerPage;
 import io.fairbuzz.protocol.host.PlayerState;
 import io.fairbuzz.protocol.host.TokenRequest;
@@ -75,18 +77,29 @@ final class PlayerRoutes {
                         workers);
     }
 
+    private static PlayerState describePlayer(ListedPlayer player) {
+        boolean disconnected = player.presence() == ListedPlayer.Presence.DISCONNECTED;
+        return new PlayerState(
+                player.playerId(),
+                Responses.getPublicName(disconnected ? ListedPlayer.Presence.PRESENT : player.presence()),
+                player.banReason(),
+                disconnected ? Boolean.TRUE : null);
+    }
+
     private CompletableFuture<FullHttpResponse> listPlayers(ApiRequest request) {
         String roomId = getRoomId(request);
         return shards.callRoom(
-                        roomId, new HostRequest.ListPlayers(roomId, getTextCursor(request), parseListLimit(request)))
+                        roomId,
+                        new HostRequest.ListPlayers(
+                                roomId,
+                                getTextCursor(request),
+                                parseListLimit(request),
+                                shards.getProtocolVersion() >= NodeProtocol.VERSION_6))
                 .thenApplyAsync(
                         reply -> {
                             HostReply.PlayerList list = (HostReply.PlayerList) reply;
                             List<PlayerState> players = list.players().stream()
-                                    .map(player -> new PlayerState(
-                                            player.playerId(),
-                                            Responses.getPublicName(player.presence()),
-                                            player.banReason()))
+                                    .map(PlayerRoutes::describePlayer)
                                     .toList();
                             return Responses.createJson(
                                     HttpResponseStatus.OK,
