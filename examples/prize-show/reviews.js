@@ -51,12 +51,13 @@ export async function listBannedIds(host, roomId) {
 }
 
 /**
- * A huge game has no list of bans, so its moderators must also disqualify a banned winner.
+ * A huge game has no list of bans, so a person must check each of its winners.
  * @param {HostClient} host
  * @param {ShowOutcome} outcome
  */
 export async function listBanConcerns(host, { winner, winner_entry }) {
-  if (winner_entry?.room_id === undefined) return [];
+  if (winner === null) return [];
+  if (winner_entry?.room_id === undefined) return ['bans_unknown'];
   try {
     return (await listBannedIds(host, winner_entry.room_id)).has(winner) ? ['banned'] : [];
   } catch (error) {

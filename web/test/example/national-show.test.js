@@ -129,37 +129,46 @@ for (const [index, [name, audience]] of Object.entries(AUDIENCES).entries()) {
   });
 }
 
-test('a jackpot waits for the review of a banned winner', { timeout: 300_000 }, async (context) => {
-  const plan = {
-    id: 'banned',
-    prize_cents: 900,
-    lobby_ms: 120_000,
-    reveal_delay_ms: 600_000,
-    questions: [BODY],
-    rooms: [['steady']],
-  };
-  const stateDirectory = join(exampleDirectory, 'state-banned');
-  writeFileSync(join(exampleDirectory, 'plan.json'), JSON.stringify(plan));
-  const runBackend = (/** @type {(message: any) => boolean} */ handleMessage) =>
-    runScript(['national.js', 'plan.json', stateDirectory], context.signal, handleMessage);
-  const readLedger = () => readTransactions(join(stateDirectory, 'ledger.jsonl'));
-  // A presenter who never releases the result holds the first run until it is killed.
-  await runBackend(({ join_url, question }) => {
-    const player = join_url && joinPlayer(join_url, PLAYERS.steady);
-    if (player) context.after(() => player.close());
-    return question === 1;
-  });
-  const host = new HostClient({ urls: cluster.nodes.map((node) => node.http_url), apiKey: cluster.apiKey });
-  await host.banPlayer(`${readLedger()[0].roomIds?.[1]}`, 'steady', 'Script');
-  writeFileSync(join(exampleDirectory, 'plan.json'), JSON.stringify({ ...plan, reveal_delay_ms: 0 }));
-  const approver = startApprover(stateDirectory);
-  context.after(() => approver.terminate());
+for (const isHugeGame of [false, true]) {
+  test(
+    `a jackpot waits for the review of a banned winner, isHugeGame=${isHugeGame}`,
+    { timeout: 300_000 },
+    async (context) => {
+      const plan = {
+        id: `banned-${isHugeGame}`,
+        prize_cents: 900,
+        lobby_ms: 120_000,
+        reveal_delay_ms: 600_000,
+        questions: [BODY],
+        ...(isHugeGame ? { players: ['steady'] } : { rooms: [['steady']] }),
+      };
+      const stateDirectory = join(exampleDirectory, `state-${plan.id}`);
+      writeFileSync(join(exampleDirectory, 'plan.json'), JSON.stringify(plan));
+      const runBackend = (/** @type {(message: any) => boolean} */ handleMessage) =>
+        runScript(['national.js', 'plan.json', stateDirectory], context.signal, handleMessage);
+      const readLedger = () => readTransactions(join(stateDirectory, 'ledger.jsonl'));
+      // A presenter who never releases the result holds the first run until it is killed.
+      await runBackend(({ join_url, question }) => {
+        const player = join_url && joinPlayer(join_url, PLAYERS.steady);
+        if (player) context.after(() => player.close());
+        return question === 1;
+      });
+      const host = new HostClient({ urls: cluster.nodes.map((node) => node.http_url), apiKey: cluster.apiKey });
+      const [showId, roomId] = (readLedger()[0].roomIds ?? []).map(String);
+      await (isHugeGame
+        ? host.shows.banPlayer(showId, 'steady', 'Script')
+        : host.banPlayer(roomId, 'steady', 'Script'));
+      writeFileSync(join(exampleDirectory, 'plan.json'), JSON.stringify({ ...plan, reveal_delay_ms: 0 }));
+      const approver = startApprover(stateDirectory);
+      context.after(() => approver.terminate());
 
-  assert.equal(await runBackend(() => false), 0);
+      assert.equal(await runBackend(() => false), 0);
 
-  const [{ review }] = readLedger().flatMap(({ payouts }) => payouts);
-  assert.ok(review?.concerns.includes('banned'), `concerns=${review?.concerns}`);
-});
+      const [{ review }] = readLedger().flatMap(({ payouts }) => payouts);
+      assert.ok(review?.concerns.includes(isHugeGame ? 'bans_unknown' : 'banned'), `concerns=${review?.concerns}`);
+    },
+  );
+}
 
 test('a restarted backend scores the sample show, and regrades it once', { timeout: 300_000 }, async (context) => {
   /** @type {Record<string, {reactionMs: number, choices: string[]}>} */
