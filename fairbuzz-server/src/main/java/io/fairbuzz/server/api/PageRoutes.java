@@ -1,5 +1,7 @@
 package io.fairbuzz.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.api.http.ApiException;
 import io.fairbuzz.server.api.http.ApiRequest;
@@ -28,6 +30,9 @@ import java.util.regex.Pattern;
 /** The browser pages and the SDK, served from the jar, and the QR codes that the host page shows. */
 final class PageRoutes {
     private static final Pattern MODULE_NAME = Pattern.compile("[a-z0-9-]+\\.js");
+
+    /** With one older node among 30, a module's attempts all miss it once in 26,000 imports. */
+    private static final int MAX_MODULE_ATTEMPT_COUNT = 300;
 
     private final Executor workers;
 
@@ -71,7 +76,8 @@ final class PageRoutes {
 
     /**
      * Before protocol version 6, a node's {@code index.js} imports the other modules, which must be of its release. While
-     * such a node may exist, a redirect to the same URL repeats their requests until the load balancer chooses it.
+     * such a node may exist, the response re-exports the same file under a new URL, which repeats the request until the
+     * load balancer chooses that node. Redirects would do the same, but browsers follow only 20.
      */
     private FullHttpResponse createSdkResponse(ApiRequest request) {
         String fileName = request.getPathParameter("file");
@@ -79,16 +85,19 @@ final class PageRoutes {
         if (!MODULE_NAME.matcher(fileName).matches()) {
             throw createMissingFileError(path);
         }
-        if (path.equals(StaticFile.SDK_PATH) || protocolVersion.getAsInt() >= NodeProtocol.VERSION_6) {
+        long attemptCount = request.getQueryInteger("attempt", 1, 1, MAX_MODULE_ATTEMPT_COUNT);
+        if (path.equals(StaticFile.SDK_PATH)
+                || protocolVersion.getAsInt() >= NodeProtocol.VERSION_6
+                || attemptCount == MAX_MODULE_ATTEMPT_COUNT) {
             return createFileResponse(path, HttpResponseStatus.OK, request.negotiation());
         }
-        FullHttpResponse redirect = Responses.createResponse(
-                HttpResponseStatus.TEMPORARY_REDIRECT, HttpHeaderValues.TEXT_PLAIN, new byte[0]);
-        redirect.headers()
-                .set(HttpHeaderNames.LOCATION, fileName)
+        String source = "export * from './" + fileName + "?attempt=" + (attemptCount + 1) + "';\n";
+        FullHttpResponse response = Responses.createResponse(
+                HttpResponseStatus.OK, "text/javascript; charset=utf-8", source.getBytes(UTF_8));
+        response.headers()
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
-        return redirect;
+        return response;
     }
 
     private static FullHttpResponse createFileResponse(

@@ -92,32 +92,40 @@ class PageRoutesTest {
     @ParameterizedTest
     @CsvSource({"4", "6"})
     void servesSdkAsOneModule(int protocolVersion) {
-        assertThat(getSdkFile("index.js", protocolVersion).content().toString(UTF_8))
+        assertThat(getSdkFile("index.js", protocolVersion, 1).content().toString(UTF_8))
                 .containsPattern("export const \\{[^}]*joinRoom, Player")
                 .doesNotContain("from './", "= await (async");
     }
 
     @ParameterizedTest
-    @CsvSource({"4, 307, player.js", "5, 307, player.js", "6, 200,"})
-    void redirectsOtherSdkModulesDuringAnUpgrade(
-            int protocolVersion, int expectedStatus, @Nullable String expectedLocation) {
-        FullHttpResponse response = getSdkFile("player.js", protocolVersion);
+    @CsvSource({"4, 1, true", "5, 1, true", "5, 299, true", "5, 300, false", "6, 1, false"})
+    void repeatsTheRequestsOfOtherSdkModulesDuringAnUpgrade(int protocolVersion, int attemptCount, boolean repeats) {
+        FullHttpResponse response = getSdkFile("player.js", protocolVersion, attemptCount);
 
-        assertThat(response.status().code()).isEqualTo(expectedStatus);
-        assertThat(response.headers().get("location")).isEqualTo(expectedLocation);
+        assertThat(response.status().code()).isEqualTo(200);
+        assertThat(response.content().toString(UTF_8))
+                .contains(repeats ? "export * from './player.js?attempt=" + (attemptCount + 1) + "';" : "class Player");
+        assertThat(response.headers().get("content-type")).startsWith("text/javascript");
+        assertThat(response.headers().get("cache-control")).isEqualTo(repeats ? "no-store" : "no-cache");
         assertThat(response.headers().get("access-control-allow-origin")).isEqualTo("*");
     }
 
-    private static FullHttpResponse getSdkFile(String fileName, int protocolVersion) {
-        return callRoute(protocolVersion, "/sdk/{file}", Map.of("file", fileName), "accept", "*/*");
+    private static FullHttpResponse getSdkFile(String fileName, int protocolVersion, int attemptCount) {
+        Map<String, List<String>> query = attemptCount == 1 ? Map.of() : Map.of("attempt", List.of("" + attemptCount));
+        return callRoute(protocolVersion, "/sdk/{file}", Map.of("file", fileName), query, "accept", "*/*");
     }
 
     private static FullHttpResponse getPage(String path, String headerName, String... lines) {
-        return callRoute(NodeProtocol.VERSION_6, path, Map.of(), headerName, lines);
+        return callRoute(NodeProtocol.VERSION_6, path, Map.of(), Map.of(), headerName, lines);
     }
 
     private static FullHttpResponse callRoute(
-            int protocolVersion, String path, Map<String, String> pathParameters, String headerName, String... lines) {
+            int protocolVersion,
+            String path,
+            Map<String, String> pathParameters,
+            Map<String, List<String>> queryParameters,
+            String headerName,
+            String... lines) {
         Route route = new PageRoutes(() -> protocolVersion, Runnable::run)
                 .getRoutes().stream()
                         .filter(candidate -> candidate.segments().equals(Route.splitPath(path)))
@@ -126,7 +134,7 @@ class PageRoutesTest {
         ContentNegotiation negotiation =
                 ContentNegotiation.parseHeaders(new DefaultHttpHeaders().set(headerName, List.of(lines)));
         return route.handler()
-                .handleRequest(new ApiRequest(route, null, pathParameters, Map.of(), negotiation, new byte[0]))
+                .handleRequest(new ApiRequest(route, null, pathParameters, queryParameters, negotiation, new byte[0]))
                 .join();
     }
 }
