@@ -20,7 +20,7 @@ Removal is the existing ban. Freeing a name on `removePlayer` was rejected: the 
 An erasure keeps the ID of a ranked answer, so the next guest with that name inherited its points. The erasure now reserves each ID that it keeps, and a
 name is refused while its erasure is unfinished. Searching the room's results at each join would cost a read for each question, and dropping the points would change other players' ranks.
 
-A flood of unknown codes also delays the first join of a valid code on that node, because the node cannot tell them apart without a lookup. Later joins have their own limit.
+A flood of unknown codes also [delayed the first join of a valid code](../bugs/join-code-refused-in-flood.md).
 
 ## Messages
 

@@ -65,7 +65,7 @@ async function sendRequest(target, body) {
   }
 }
 
-function loadDeviceKey() {
+export function loadDeviceKey() {
   cachedDeviceKey ??= Array.from(crypto.getRandomValues(new Uint32Array(4)), (word) =>
     word.toString(16).padStart(8, '0'),
   ).join('');

@@ -1,5 +1,9 @@
 import { JoinError, redeemJoinCode } from '../../sdk/index.js';
+import { loadDeviceKey } from '../../sdk/join-code.js';
 import { getElement, setText } from '../shared/dom.js';
+
+const DEVICE_KEY_COOKIE = 'fairbuzz-device-key';
+const COOKIE_LIFETIME_S = 365 * 24 * 60 * 60;
 
 /** @type {Record<string, string | undefined>} By the error code of `POST /v1/join`. */
 const EXPLANATIONS = {
@@ -60,11 +64,32 @@ export function discardToken() {
  */
 async function tryCode(code, name) {
   try {
-    return await redeemJoinCode({ url: new URL('.', location.href).href, code, name });
+    return await redeemJoinCode({
+      url: new URL('.', location.href).href,
+      code,
+      name,
+      deviceKey: loadSharedDeviceKey(),
+    });
   } catch (error) {
     if (!(error instanceof JoinError)) throw error;
     return { errorCode: error.code };
   }
+}
+
+/**
+ * The nodes of one machine differ only in their ports, which share cookies but not `localStorage`. So a player keeps
+ * their name when the room's link moves to another of them.
+ */
+function loadSharedDeviceKey() {
+  let deviceKey = loadDeviceKey();
+  if (!location.port) return deviceKey;
+  try {
+    deviceKey = document.cookie.match(`(?:^|; )${DEVICE_KEY_COOKIE}=([0-9a-f]{32})(?:;|$)`)?.[1] ?? deviceKey;
+    document.cookie = `${DEVICE_KEY_COOKIE}=${deviceKey}; Path=${location.pathname}; Max-Age=${COOKIE_LIFETIME_S}; SameSite=Strict`;
+  } catch {
+    // A sandboxed frame has no cookies.
+  }
+  return deviceKey;
 }
 
 /** @param {HTMLFormElement} form */

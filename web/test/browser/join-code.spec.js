@@ -65,6 +65,38 @@ test('players join with the room’s link or code, until the host locks it or re
   await ada.reloadPage();
 });
 
+test('a device keeps its name at another port of the same host', async ({ cluster, room, createPhone }) => {
+  const { code } = await room.callApi('PUT', 'join-code', {});
+  const [firstUrl, secondUrl] = cluster.nodes.map(({ http_url }) => `${http_url}/play#code=${code}`);
+  const ada = await createPhone();
+  await ada.page.goto(firstUrl);
+  await enterName(ada, 'Ada');
+  await expect(ada.connection).toHaveText('Connected');
+
+  await ada.joinRoom(secondUrl);
+  await expect(ada.page.locator('#player-id')).toHaveText('Ada');
+});
+
+test('valid codes are accepted while wrong codes exhaust the limit', async ({ browserName, cluster }) => {
+  test.skip(browserName !== 'chromium', 'The test uses no browser.');
+  // The last node creates the codes, so the first one has never served them.
+  const rooms = await Promise.all(Array.from({ length: 10 }, () => cluster.callApi('POST', 'rooms', {})));
+  const codes = await Promise.all(rooms.map(({ room_id }) => cluster.callApi('PUT', `rooms/${room_id}/join-code`, {})));
+  // A scrape returns once the node's replicas have applied every committed entry.
+  await fetch(`${cluster.nodes[0].http_url}/metrics`, { headers: { Authorization: `Bearer ${cluster.apiKey}` } });
+  async function sendJoin(/** @type {string} */ code) {
+    const body = JSON.stringify({ code, name: 'Ada', device_key: 'a'.repeat(16) });
+    return (await (await fetch(`${cluster.nodes[0].http_url}/v1/join`, { method: 'POST', body })).json()).code;
+  }
+  const sendWrongCodes = () =>
+    Promise.all(Array.from({ length: 50 }, (_, index) => sendJoin(`0${10_000_000 + index}`)));
+
+  for (const { code } of codes) {
+    await expect.poll(sendWrongCodes, { intervals: [0], timeout: 60_000 }).toContain('overloaded');
+    expect(await sendJoin(code), 'the error code').toBeUndefined();
+  }
+});
+
 test('a message reaches phones between questions, as text, until it is cleared', async ({
   host,
   page,

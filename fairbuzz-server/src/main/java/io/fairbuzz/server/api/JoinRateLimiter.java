@@ -26,7 +26,7 @@ final class JoinRateLimiter {
     /** Throws {@link ApiException} if the request exceeds its limit. */
     synchronized void admitRequest(String code, long nowNanos) {
         LeakyBucket known = knownCodes.get(code);
-        if ((known == null ? unknownCodes : known).getLevel(nowNanos) + INTERVAL_NANOS > CAPACITY_NANOS) {
+        if (isFull(known == null ? unknownCodes : known, nowNanos)) {
             throw new ApiException(
                     ErrorCode.OVERLOADED,
                     "this node takes " + REQUESTS_PER_SECOND + " requests a second for "
@@ -35,6 +35,14 @@ final class JoinRateLimiter {
         if (known != null) {
             known.addCost(INTERVAL_NANOS, nowNanos);
         }
+    }
+
+    synchronized boolean isRefusedAsUnknown(String code, long nowNanos) {
+        return !knownCodes.containsKey(code) && isFull(unknownCodes, nowNanos);
+    }
+
+    private static boolean isFull(LeakyBucket bucket, long nowNanos) {
+        return bucket.getLevel(nowNanos) + INTERVAL_NANOS > CAPACITY_NANOS;
     }
 
     synchronized void recordKnownCode(String code) {

@@ -84,7 +84,7 @@ final class JoinRoutes {
 
     private CompletableFuture<FullHttpResponse> getCode(ApiRequest request) {
         String roomId = getRoomId(request);
-        return shards.callRoom(roomId, new HostRequest.GetJoinCode(roomId)).thenApply(JoinRoutes::describeCode);
+        return shards.callRoom(roomId, new HostRequest.GetJoinCode(roomId)).thenApply(this::describeCode);
     }
 
     private CompletableFuture<FullHttpResponse> setCode(ApiRequest request) {
@@ -102,12 +102,14 @@ final class JoinRoutes {
                         "max_players", JoinCodeSettings.DEFAULT.maxPlayers(), 1, JoinCodeSettings.MAX_PLAYER_COUNT),
                 suffix == null ? "" : suffix);
         return shards.callFenced(request, new HostRequest.SetJoinCode(roomId, code))
-                .thenApply(JoinRoutes::describeCode);
+                .thenApply(this::describeCode);
     }
 
-    private static FullHttpResponse describeCode(HostReply reply) {
+    /** The host page reads the code through the node to which it sends the players, which may lack the shard. */
+    private FullHttpResponse describeCode(HostReply reply) {
         HostReply.JoinCodeState state = (HostReply.JoinCodeState) reply;
         JoinCode code = state.code();
+        limiter.recordKnownCode(code.code());
         return Responses.createJson(
                 HttpResponseStatus.OK,
                 new RoomJoinCode(
@@ -121,13 +123,26 @@ final class JoinRoutes {
                 fields.requireString("device_key", DEVICE_KEY.asMatchPredicate(), "16 to 128 visible ASCII characters");
         String deviceHash = HexFormat.of().formatHex(Sha256.hashText(deviceKey));
         String name = fields.findString("name", _ -> true, "a string");
-        return findAdmission(code, deviceHash)
+        return recordLocalCode(code)
+                .thenCompose(_ -> findAdmission(code, deviceHash))
                 .thenComposeAsync(
                         admission -> admission.playerId() == null
                                 ? addGuest(admission, code, name, deviceHash)
                                 : completedFuture(admission),
                         workers)
                 .thenApplyAsync(this::issueToken, workers);
+    }
+
+    /** Exempts a code in this node's own store from the limit that other clients' wrong codes have reached. */
+    private CompletableFuture<Void> recordLocalCode(String code) {
+        if (!limiter.isRefusedAsUnknown(code, System.nanoTime())) {
+            return completedFuture(null);
+        }
+        return shards.hasLocalJoinCode(JoinCodeFormat.parseShard(code), code).thenAccept(stored -> {
+            if (stored) {
+                limiter.recordKnownCode(code);
+            }
+        });
     }
 
     private CompletableFuture<HostReply.Admission> findAdmission(String code, String deviceHash) {

@@ -79,6 +79,11 @@ public final class RoutingShardClient implements ShardClient, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasLocalJoinCode(int shard, String code) {
+        return server.hasLocalJoinCode(host.findReplica(shard), code).exceptionally(_ -> false);
+    }
+
+    @Override
     public CompletableFuture<Void> catchUpLocalReplicas() {
         return host.catchUpReplicas()
                 .orTimeout(CATCH_UP_TIMEOUT_MILLIS + host.getCatchUpDelayMillis(), TimeUnit.MILLISECONDS)

@@ -17,6 +17,9 @@ public interface ShardClient {
     /** Reads from this node's own store: a ruling page, or {@code UNAVAILABLE} if it lacks the ruling or is recovering. */
     CompletableFuture<HostReply> readLocalRuling(int shard, HostRequest.GetRuling request);
 
+    /** Reads from this node's own store, which may lag. The result is false without a replica of {@code shard}. */
+    CompletableFuture<Boolean> hasLocalJoinCode(int shard, String code);
+
     /** Completes once this node's replicas have applied every committed entry, or after a short timeout. */
     default CompletableFuture<Void> catchUpLocalReplicas() {
         return CompletableFuture.completedFuture(null);

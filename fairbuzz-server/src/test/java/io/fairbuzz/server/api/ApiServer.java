@@ -153,6 +153,11 @@ class ApiServer implements ShardClient, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasLocalJoinCode(int shardId, String code) {
+        return CompletableFuture.completedFuture(false);
+    }
+
+    @Override
     public void close() {
         client.close();
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);

@@ -87,6 +87,11 @@ public final class SchedulingShardClient implements ShardClient {
         return readRuling(shard, request, page -> client.readLocalRuling(shard, page), Cancellation.getCurrent());
     }
 
+    @Override
+    public CompletableFuture<Boolean> hasLocalJoinCode(int shard, String code) {
+        return client.hasLocalJoinCode(shard, code);
+    }
+
     private CompletableFuture<HostReply> readRuling(
             int shard,
             HostRequest.GetRuling read,

@@ -184,6 +184,11 @@ public final class ShardCalls {
                 });
     }
 
+    /** {@code shard} is negative if {@code code} is malformed. */
+    public CompletableFuture<Boolean> hasLocalJoinCode(int shard, String code) {
+        return shard < 0 ? CompletableFuture.completedFuture(false) : client.hasLocalJoinCode(shard, code);
+    }
+
     private CompletableFuture<HostReply> callShard(
             int shard, HostRequest request, ErrorCode absentCode, String subject) {
         if (shard < 0) {
