@@ -53,6 +53,7 @@ final class ArchiveKeys {
     private static final byte ROSTER_MIGRATION = (byte) 201;
     private static final byte PENDING_COMPACTION = (byte) 202;
     private static final byte EVICTION = (byte) 205;
+    private static final byte SESSIONS = (byte) 206;
     private static final byte ROSTER_MERGE = (byte) 210;
     private static final byte RESET_EPOCH = (byte) 220;
     private static final byte WRITE_OUTCOME = (byte) 230;
@@ -84,7 +85,8 @@ final class ArchiveKeys {
             SHOW_VERDICT,
             AWAITED_RELEASE,
             LAST_STANDINGS,
-            EVICTION);
+            EVICTION,
+            SESSIONS);
 
     /** The prefixes whose room ID is followed by a question number. */
     private static final List<Byte> QUESTION_DATA = List.of(
@@ -210,6 +212,18 @@ final class ArchiveKeys {
 
     static byte[] createEvictionKey(String roomId, String playerId) {
         return startRoomKey(EVICTION, roomId).writeString(playerId).toByteArray();
+    }
+
+    static byte[] createReleasedSessionsKey(String roomId, String playerId) {
+        return startRoomKey(SESSIONS, roomId).writeByte(0).writeString(playerId).toByteArray();
+    }
+
+    /** The key outlasts an erasure, so it holds only a hash of {@code playerId}, which the random {@code sessionHash} salts. */
+    static byte[] createRevokedSessionKey(String roomId, String playerId, long sessionHash) {
+        return startRoomKey(SESSIONS, roomId)
+                .writeByte(1)
+                .appendBytes(Sha256.hashText(sessionHash + ":" + playerId))
+                .toByteArray();
     }
 
     static byte[] createFeedKey(long position) {

@@ -16,12 +16,18 @@ public final class RosterStore {
     private static final int MAX_ERASED_EVICTION_COUNT = 4_096;
 
     private final KeyValueStore store;
+    private final SessionStore sessions;
 
     /** The latest evictions that erasures have deleted, by the hash of their keys. No file may hold them. Only for the writing thread. */
     private final SequencedMap<ByteBuffer, byte[]> erasedEvictions = new LinkedHashMap<>();
 
     RosterStore(KeyValueStore store) {
         this.store = store;
+        this.sessions = new SessionStore(store);
+    }
+
+    public SessionStore getSessions() {
+        return sessions;
     }
 
     public void addInvitation(String roomId, String playerId) {
@@ -67,6 +73,7 @@ public final class RosterStore {
         }
         removePlayer(roomId, playerId);
         store.delete(ArchiveKeys.createDepartureKey(roomId, playerId));
+        sessions.revokeSessions(roomId, playerId);
         byte[] evictionKey = ArchiveKeys.createEvictionKey(roomId, playerId);
         byte[] eviction = store.get(evictionKey);
         store.delete(evictionKey);
@@ -78,8 +85,9 @@ public final class RosterStore {
         }
     }
 
-    /** Numbers the removal or ban of a player or spectator within the room. */
+    /** Numbers the removal or ban of a player or spectator within the room, and revokes the player's released sessions. */
     public void addEviction(String roomId, String playerId, boolean banned) {
+        sessions.revokeSessions(roomId, playerId);
         BinaryWriter writer = new BinaryWriter().writeNumber(readEvictionCount(roomId) + 1);
         store.put(ArchiveKeys.createEvictionCountKey(roomId), writer.toByteArray());
         store.put(

@@ -90,6 +90,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Like {@link UnseatPlayer}, and stores the seat's sessions, so that a later {@link MarkEviction} revokes them. */
+    record ReleaseSeat(String roomId, String playerId) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_6;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(153).writeString(roomId).writeString(playerId);
+        }
+    }
+
     record OpenQuestion(String roomId, int question, QuestionSettings settings) implements LogRecord {
         @Override
         public int getProtocolVersion() {
@@ -772,6 +785,7 @@ public sealed interface LogRecord extends Encodable {
             case 150 -> new ReleaseRuling(reader.readString(), reader.readInt());
             case 151 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true);
             case 152 -> new ContinuePlayerErasure(reader.readString(), reader.readString(), true, true, true);
+            case 153 -> new ReleaseSeat(reader.readString(), reader.readString());
             case 160 -> new CreateShow(ShowDefinition.read(reader), RoomMetadata.read(reader));
             case 161 -> new ScheduleShowQuestion(QuestionSettings.read(reader));
             case 162 -> new CancelShowQuestion(reader.readString(), reader.readInt());

@@ -26,13 +26,17 @@ public record Seat(
     private static final int HEDGED_BIT = 1;
     private static final int SESSION_ENDED_BIT = 2;
 
+    /** Returns the hashes of the current and the replaced sessions, newest first. */
+    public List<Long> listSessions() {
+        return Stream.concat(Stream.of(sessionHash), replacedSessions.stream()).toList();
+    }
+
     Seat withSession(long newSessionHash) {
         if (newSessionHash == sessionHash) {
             return this;
         }
-        List<Long> replaced = Stream.concat(Stream.of(sessionHash), replacedSessions.stream())
-                .limit(MAX_REPLACED_SESSIONS)
-                .toList();
+        List<Long> replaced =
+                listSessions().stream().limit(MAX_REPLACED_SESSIONS).toList();
         return new Seat(playerId, firstQuestion, newSessionHash, replaced, away, hedged, sessionEnded);
     }
 

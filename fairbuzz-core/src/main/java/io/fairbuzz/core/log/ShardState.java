@@ -127,6 +127,8 @@ public final class ShardState {
             }
             case LogRecord.UnseatPlayer unseat ->
                 updateRoom(unseat.roomId(), room -> unseatPlayer(room, unseat.playerId()));
+            case LogRecord.ReleaseSeat release ->
+                updateRoom(release.roomId(), room -> releaseSeat(room, release.playerId()));
             case LogRecord.OpenQuestion open -> updateRoom(open.roomId(), room -> openQuestion(room, open));
             case LogRecord.BindAnswer answer -> bindAnswer(answer);
             case LogRecord.BindPass pass -> {
@@ -589,6 +591,14 @@ public final class ShardState {
             room.seats.put(playerId, update.apply(seat));
         }
         return seat != null;
+    }
+
+    private boolean releaseSeat(Room room, String playerId) {
+        Seat seat = room.findSeat(playerId);
+        if (seat != null && isPlayable(room)) {
+            archive.getRoster().getSessions().addReleasedSessions(room.getId(), playerId, seat.listSessions());
+        }
+        return unseatPlayer(room, playerId);
     }
 
     private boolean unseatPlayer(Room room, String playerId) {

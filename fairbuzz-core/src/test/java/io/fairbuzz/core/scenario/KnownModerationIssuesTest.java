@@ -58,22 +58,6 @@ class KnownModerationIssuesTest {
         assertThat(records).isNotEmpty().noneMatch(LogRecord.OpenQuestion.class::isInstance);
     }
 
-    /** Only the primary's memory holds the removed session. */
-    @Test
-    void sessionThatMissedItsRemovalCannotReconnectAfterAFailover() {
-        TestConnection disconnected = shard.joinPlayer(shard.gatewayA, "ana");
-        shard.advanceMillis(200);
-        disconnected.session.onClosed(false);
-        shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "ana"));
-        shard.advanceMillis(200);
-        shard.failOver();
-        TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "ana");
-        shard.advanceMillis(2_000);
-
-        assertThat(reconnected.frames).isNotEmpty();
-        expectFailure(() -> assertThat(reconnected.frames).containsExactly("close REMOVED"));
-    }
-
     /** A leave counts only on the last connection, and the dead one then ends as a loss. */
     @Test
     void leaveBesideADeadConnectionGivesUpTheSeat() {

@@ -66,7 +66,7 @@ class RandomHistoryTest {
                         LogRecord.InvitePlayers.class,
                         LogRecord.SeatPlayer.class,
                         LogRecord.MarkPresence.class,
-                        LogRecord.UnseatPlayer.class,
+                        LogRecord.ReleaseSeat.class,
                         LogRecord.OpenQuestion.class,
                         LogRecord.BindAnswer.class,
                         LogRecord.BindPass.class,

@@ -160,6 +160,71 @@ class RemovalReplayTest {
         assertThat(reloaded.frames).containsExactly("welcome");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 200", "false, 330000", "true, 330000"})
+    void offlineSessionStaysRemovedAfterAFailover(boolean erases, int offlineMillis) {
+        ShardFixture shard = new ShardFixture();
+        disconnectNewSession(shard, "old");
+        shard.advanceMillis(offlineMillis);
+        shard.submitRequest(
+                erases ? new HostRequest.ErasePlayer(ROOM, "ana") : new HostRequest.RemovePlayer(ROOM, "ana"));
+        shard.advanceMillis(200);
+        shard.failOver();
+        TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "ana", "old");
+        shard.advanceMillis(2_000);
+
+        assertThat(reconnected.frames).containsExactly("close REMOVED");
+        var roster = new Archive(shard.copySnapshot()).getRoster();
+        assertThat(roster.hasJoined(ROOM, "ana")).isFalse();
+        assertThat(roster.getSessions().listReleasedSessions(ROOM, "ana")).isEmpty();
+        assertThat(shard.joinPlayer(shard.gatewayB, "other", "old").frames).containsExactly("welcome");
+        assertThat(shard.joinPlayer(shard.gatewayB, "ana", "new").frames).containsExactly("welcome");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"removal", "expiry", "replacement"})
+    void removalEndsEveryEarlierSession(String firstSessionEnd) {
+        ShardFixture shard = new ShardFixture();
+        disconnectNewSession(shard, "first");
+        if (firstSessionEnd.equals("removal")) {
+            shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "ana"));
+        }
+        shard.advanceMillis(firstSessionEnd.equals("expiry") ? 330_000 : 200);
+        disconnectNewSession(shard, "second");
+        shard.submitRequest(new HostRequest.RemovePlayer(ROOM, "ana"));
+        shard.advanceMillis(200);
+
+        for (String sessionId : new String[] {"first", "second"}) {
+            TestConnection reconnected = shard.joinPlayer(shard.gatewayB, "ana", sessionId);
+            shard.advanceMillis(200);
+            assertThat(reconnected.frames).as(sessionId).containsExactly("close REMOVED");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sessionWithAnExpiredSeatRejoinsUnlessItsRemovalIsProposed(boolean removes) {
+        ShardFixture shard = new ShardFixture();
+        disconnectNewSession(shard, "old");
+        shard.advanceMillis(330_000);
+        shard.commitsHeld = true;
+        shard.submitRequest(new HostRequest.RemovePlayer(ROOM, removes ? "ana" : "other"));
+        TestConnection reconnected = new TestConnection(shard);
+        reconnected.session = shard.gatewayB.core.joinPlayer(reconnected, ROOM, "ana", "old");
+        shard.advanceMillis(100);
+        shard.commitsHeld = false;
+        shard.advanceMillis(500);
+
+        assertThat(reconnected.frames).containsExactly(removes ? "close REMOVED" : "welcome");
+    }
+
+    private static void disconnectNewSession(ShardFixture shard, String sessionId) {
+        TestConnection connection = shard.joinPlayer(shard.gatewayA, "ana", sessionId);
+        shard.advanceMillis(200);
+        assertThat(connection.frames).containsExactly("welcome");
+        connection.session.onClosed(false);
+    }
+
     static void submitDuringPause(ShardFixture shard, boolean failsOver, HostRequest... requests) {
         shard.advanceMillis(200);
         shard.gatewayA.paused = true;

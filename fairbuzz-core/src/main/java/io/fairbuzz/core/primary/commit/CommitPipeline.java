@@ -113,7 +113,7 @@ public final class CommitPipeline {
             openEntryStartedAt = environment.readClock();
             openEntryDueAt = openEntryStartedAt + DEPARTURE_DELAY_MICROS;
         }
-        if (!(record instanceof LogRecord.UnseatPlayer)) {
+        if (!(record instanceof LogRecord.UnseatPlayer || record instanceof LogRecord.ReleaseSeat)) {
             requestLazyCommit();
         }
         proposedCount++;

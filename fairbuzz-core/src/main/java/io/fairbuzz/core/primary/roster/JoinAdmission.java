@@ -1,11 +1,14 @@
 package io.fairbuzz.core.primary.roster;
 
+import io.fairbuzz.core.archive.SessionStore;
+import io.fairbuzz.core.log.Room;
 import io.fairbuzz.core.log.Seat;
 import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.stream.GatewayMessage;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.RemoteReading;
 import org.jspecify.annotations.Nullable;
 
@@ -59,15 +62,35 @@ public final class JoinAdmission {
         return join.welcomed() || (seated != null && refusal == DisconnectReason.OVERLOADED) ? null : refusal;
     }
 
-    /** Returns whether {@code join} replays a connection that missed its player's removal. Its welcome proves that the player had joined. */
+    /** Returns whether {@code join} replays a connection, or continues a session, that missed its player's removal. A welcome proves that the player had joined. */
     public static boolean isReplayAfterRemoval(GatewayMessage.Join join, ShardState state, CommitPipeline pipeline) {
-        if (!join.welcomed() || join.identity().spectator()) {
+        if (join.identity().spectator()) {
             return false;
+        }
+        if (!join.welcomed()) {
+            return isSessionRevoked(join.identity(), state, pipeline);
         }
         String roomId = join.identity().roomId();
         String playerId = join.identity().playerId();
         return pipeline.hasPendingRemoval(roomId, playerId)
                 || (!state.hasSeat(roomId, playerId)
                         && !state.getArchive().getRoster().hasJoined(roomId, playerId));
+    }
+
+    /** Returns whether a committed or a proposed removal ends the session of {@code identity}. */
+    private static boolean isSessionRevoked(SessionIdentity identity, ShardState state, CommitPipeline pipeline) {
+        String roomId = identity.roomId();
+        String playerId = identity.playerId();
+        long sessionHash = identity.sessionHash();
+        SessionStore sessions = state.getArchive().getRoster().getSessions();
+        Room room = state.findLiveRoom(roomId);
+        Seat seat = room == null ? null : room.findSeat(playerId);
+        if (pipeline.hasPendingRemoval(roomId, playerId)
+                && ((seat != null && seat.listSessions().contains(sessionHash))
+                        || sessions.listReleasedSessions(roomId, playerId).contains(sessionHash))) {
+            return true;
+        }
+        // The reconnects and standbys of a seated session need no read of the store.
+        return (seat == null || seat.sessionHash() != sessionHash) && sessions.isRevoked(roomId, playerId, sessionHash);
     }
 }

@@ -20,6 +20,9 @@ public final class Player {
     /** Whether the seat is given up only after one reconnect allowance, because a proxy may have sent the leave. */
     boolean leavePending;
 
+    /** Whether the session has stated its leave on some connection, and has opened none since. */
+    boolean leaveStated;
+
     /** The latest time at which the session's first connection can have opened. */
     public long sessionOpenedAt = Long.MIN_VALUE;
 

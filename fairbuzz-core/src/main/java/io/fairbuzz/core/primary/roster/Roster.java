@@ -172,14 +172,17 @@ public final class Roster {
             policy.addConnection(player.wait, attachment, attachment.startsSession, attachment.replayed);
         }
         player.leavePending = false;
+        player.leaveStated &= attachment.replayed;
         connectionCountsByStream.merge(attachment.stream, 1, Integer::sum);
         refreshPresence(player, now);
     }
 
-    /** {@code leaveRequested} gives up the seat if this is the player's last main connection. */
+    /** {@code leaveRequested} gives up the seat if this is the player's last main connection. Otherwise a stated leave does so after the others have ended, because they may still carry an answer. */
     public void detachConnection(Player player, Attachment attachment, boolean leaveRequested, long now) {
         boolean leaving = leaveRequested && attachment.closeCause != CloseCause.AMBIGUOUS;
-        player.leavePending = leaveRequested && player.getAttachments().size() == 1;
+        player.leaveStated |= leaveRequested && attachment.closeCause == CloseCause.SESSION_END;
+        player.leavePending = (leaveRequested || player.leaveStated)
+                && player.getAttachments().size() == 1;
         removeAttachment(player, attachment, !leaving, now);
         if (player.spectator || (leaving && !player.wait.hasMainConnection())) {
             removePlayer(player, DisconnectReason.REMOVED);
@@ -263,7 +266,10 @@ public final class Roster {
         } else {
             players.removePlayer(player.id);
             monitor.addPresentPlayers(player.away ? 0 : -1);
-            pipeline.proposeRecord(new LogRecord.UnseatPlayer(roomId, player.id));
+            pipeline.proposeRecord(
+                    environment.getProtocolVersion() >= NodeProtocol.VERSION_6
+                            ? new LogRecord.ReleaseSeat(roomId, player.id)
+                            : new LogRecord.UnseatPlayer(roomId, player.id));
         }
         presenceListener.accept(player);
     }
