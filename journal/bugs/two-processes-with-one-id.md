@@ -9,9 +9,6 @@
   map that moves its ID, and exits.
 - **The exception.** Without a control leader, nothing can register a new address. A node then accepts one that all of that member's heartbeats have stated for 5 s, unless the
   sender has already recovered and has no newer map. The acceptance lasts a minute, because the registration needs that member's acknowledgements.
-- **Also open.** A restarted node can stay connected to the refused process through a seed's address, and then never catches up. Closing that connection after 8 s did not
-  help within 30 s. The likely cause, by reading: the node's own control replica knows no leader yet, so the exception accepts the refused process.
 - **Cost.** A map lookup for each replication message. After most control members have changed their addresses, the election starts 5 s later.
-- **Limits.** A process of 0.5.0 states no address, and a node of 0.5.0 checks none. Two processes that advertise one DNS name look alike, as in the Helm chart. A model tester
-  had questions ruled twice that way, and that is **open**. Left to try: a random process ID in the handshake, and a refusal of each process that precedes the last one to get a report.
+- **What it missed.** [Two processes with one advertised name, and a seed that leads to the refused one](replaced-process-with-the-same-name.md).
 - **Tests.** `HandshakeTest`, `PeerAddressesTest`.

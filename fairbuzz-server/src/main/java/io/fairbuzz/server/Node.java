@@ -37,6 +37,7 @@ import io.fairbuzz.server.transport.CertificateAuthority;
 import io.fairbuzz.server.transport.MessageType;
 import io.fairbuzz.server.transport.NettyNodeTransport;
 import io.fairbuzz.server.transport.NodeCredentials;
+import io.fairbuzz.server.transport.ProcessGenerations;
 import io.fairbuzz.server.transport.ProtocolVersions;
 import io.fairbuzz.server.warmup.CollectionScheduler;
 import io.fairbuzz.server.warmup.NodeWarmUp;
@@ -46,10 +47,13 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -182,9 +186,18 @@ public final class Node implements AutoCloseable {
         PeerAddresses addresses = new PeerAddresses(cluster, clusterConfig.seeds(), peerRoutes);
         NodeCredentials credentials = loadCredentials();
         LOGGER.info("{}", credentials.describeTrust());
+        ExecutorService generationWriter = addComponent(Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("generation-writer").daemon().factory()));
         NettyNodeTransport transport =
                 addComponent(new NettyNodeTransport(credentials, addresses, config.peerSourceAddress(), meters));
-        transport.setProcessCheck(config.peerAdvertise().toString(), addresses::isCurrentProcess);
+        transport.setProcessCheck(config.peerAdvertise().toString(), addresses);
+        transport.setGenerations(new ProcessGenerations(
+                config.dataDirectory(),
+                ProcessGenerations.formatKey(
+                        config.nodeId(), config.peerAdvertise().toString()),
+                Instant.now(),
+                generationWriter,
+                FatalError::halt));
         ClusterIdentity identity =
                 new ClusterIdentity(config.dataDirectory(), config.nodeId(), transport::setClusterId);
         if (directoryLock.getFormat() < 2) {

@@ -58,6 +58,7 @@ public final class ClusterAgent implements AutoCloseable {
     private final ClusterConfig cluster;
     private final MapCache cache;
     private final NodeServices services;
+    private final PeerAddresses addresses;
     private final ControlClient client;
     private final NodeTransport transport;
     private final LocalReplicas replicas;
@@ -91,6 +92,7 @@ public final class ClusterAgent implements AutoCloseable {
         this.cluster = cluster;
         this.cache = cache;
         this.services = services;
+        this.addresses = addresses;
         this.client = client;
         this.transport = transport;
         this.replicas = new LocalReplicas(node, cluster, identity, cache, replication, services, controlExecutor);
@@ -110,6 +112,8 @@ public final class ClusterAgent implements AutoCloseable {
     /** Joins the cluster in the background. The transport must be listening. */
     public void joinCluster() {
         heartbeatThread.start();
+        controlExecutor.scheduleWithFixedDelay(
+                () -> addresses.probeDisputedMembers(client::probeAddress), 0, 1, TimeUnit.SECONDS);
         controlExecutor.scheduleWithFixedDelay(
                 this::probeFollowers, 0, FollowerLinkMonitor.PROBE_INTERVAL_SECONDS, TimeUnit.SECONDS);
         controlExecutor.scheduleWithFixedDelay(

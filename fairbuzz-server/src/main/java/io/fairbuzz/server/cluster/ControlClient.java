@@ -17,6 +17,7 @@ import io.fairbuzz.server.cluster.planning.PlacementRequest;
 import io.fairbuzz.server.cluster.status.NodeReports;
 import io.fairbuzz.server.cluster.status.StatusBuilder;
 import io.fairbuzz.server.config.ClusterConfig;
+import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
 import io.fairbuzz.server.replication.ReplicationException;
 import io.fairbuzz.server.transport.MessageType;
@@ -167,6 +168,16 @@ public final class ControlClient implements ClusterAdmin {
     CompletableFuture<Heartbeat> probeNode(String nodeId) {
         return sendRequest(nodeId, MessageType.ADMIN, new AdminRequest(Action.PROBE, nodeId), AdminRequest.Reply.class)
                 .thenApply(reply -> Objects.requireNonNull(reply.heartbeat()));
+    }
+
+    /** Returns the record that the node at {@code address} has of itself. */
+    CompletableFuture<Member> probeAddress(HostPort address) {
+        byte[] request = ClusterJson.encodeValue(new AdminRequest(Action.PROBE, transport.getLocalNodeId()));
+        return transport
+                .requestAddress(address.toUnresolvedAddress(), MessageType.ADMIN, request, ADMIN_TIMEOUT)
+                .thenApplyAsync(reply -> Objects.requireNonNull(ClusterJson.decodeValue(reply, AdminRequest.Reply.class)
+                                .heartbeat())
+                        .member());
     }
 
     @Override

@@ -1,10 +1,12 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.cluster.map.Member;
 import io.fairbuzz.server.config.ClusterConfig;
 import io.fairbuzz.server.config.HostPort;
 import io.fairbuzz.server.config.Seed;
+import io.fairbuzz.server.transport.AddressCheck;
 import io.fairbuzz.server.transport.AddressResolver;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -12,16 +14,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves node IDs. If a seed and the cached map disagree, connection attempts alternate between them: the map is stale
  * after all control members have changed address, and the seed after one has. They also try, and accept, a member's unregistered
- * address while the control group has no leader, because the election may need that member.
+ * address while the control group has no leader, because the election may need that member. Neither applies while a process answers
+ * at the registered address.
  */
-public final class PeerAddresses implements AddressResolver {
+public final class PeerAddresses implements AddressResolver, AddressCheck {
     /** Exceeds the interval of a running node's heartbeats, so that a second process with its ID is never accepted beside it. */
     private static final Duration MIN_UNREGISTERED_DURATION = Duration.ofSeconds(5);
 
@@ -29,6 +35,11 @@ public final class PeerAddresses implements AddressResolver {
 
     /** Outlasts the registration, which needs that member's acknowledgements while its heartbeats go only to the new leader. */
     private static final Duration ACCEPTED_ADDRESS_LIFETIME = Duration.ofMinutes(1);
+
+    /** Spans several probes. */
+    private static final Duration PROBE_RESULT_LIFETIME = Duration.ofSeconds(3);
+
+    private record ProbeResult(HostPort address, long nanos) {}
 
     /** Between the two times, every heartbeat of a member has stated {@code address} in place of {@code registeredAddress}. */
     private record UnregisteredAddress(HostPort address, HostPort registeredAddress, long firstNanos, long lastNanos) {
@@ -50,6 +61,11 @@ public final class PeerAddresses implements AddressResolver {
     /** Addresses from heartbeats, for nodes that the cached map lacks. */
     private final Map<String, HostPort> reportedAddresses = new ConcurrentHashMap<>();
 
+    /** The members of which a process at an unregistered address has appeared since the last probes. */
+    private final Set<String> disputedNodeIds = ConcurrentHashMap.newKeySet();
+
+    private final Map<String, ProbeResult> successfulProbes = new ConcurrentHashMap<>();
+
     /** {@code routes} override {@code seeds} and the map. */
     public PeerAddresses(ClusterView view, List<Seed> seeds, Map<String, HostPort> routes) {
         this.view = view;
@@ -70,6 +86,7 @@ public final class PeerAddresses implements AddressResolver {
         if (member == null || member.peerAddress().equals(address)) {
             unregisteredAddresses.remove(nodeId);
         } else if (isAcceptable) {
+            disputedNodeIds.add(nodeId);
             unregisteredAddresses.merge(
                     nodeId,
                     new UnregisteredAddress(address, member.peerAddress(), nowNanos, nowNanos),
@@ -79,8 +96,49 @@ public final class PeerAddresses implements AddressResolver {
         }
     }
 
-    /** Returns whether the process that advertises {@code address} may vote and acknowledge as {@code nodeId}. Does not block. */
+    /** Asks the registered address of each disputed member who runs there. {@code probeAddress} returns that node's own record. */
+    void probeDisputedMembers(Function<HostPort, CompletableFuture<Member>> probeAddress) {
+        for (String nodeId : List.copyOf(disputedNodeIds)) {
+            disputedNodeIds.remove(nodeId);
+            Member member = view.findMember(nodeId);
+            if (member != null) {
+                probeAddress
+                        .apply(routes.getOrDefault(nodeId, member.peerAddress()))
+                        .thenAccept(running -> {
+                            if (running.nodeId().equals(nodeId)
+                                    && running.peerAddress().equals(member.peerAddress())) {
+                                successfulProbes.put(nodeId, new ProbeResult(member.peerAddress(), System.nanoTime()));
+                                unregisteredAddresses.remove(nodeId);
+                            }
+                        });
+            }
+        }
+    }
+
+    @Override
+    public boolean isReplaced(String nodeId, String address) {
+        Member member = view.findMember(nodeId);
+        if (member == null
+                || address.isEmpty()
+                || member.peerAddress().toString().equals(address)) {
+            return false;
+        }
+        disputedNodeIds.add(nodeId);
+        return isRunningAtRegisteredAddress(member);
+    }
+
+    private boolean isRunningAtRegisteredAddress(Member member) {
+        ProbeResult probe = successfulProbes.get(member.nodeId());
+        return probe != null
+                && probe.address().equals(member.peerAddress())
+                && System.nanoTime() - probe.nanos() < PROBE_RESULT_LIFETIME.toNanos();
+    }
+
+    @Override
     public boolean isCurrentProcess(String nodeId, String address) {
+        if (address.isEmpty()) {
+            return view.getProtocolVersion() < NodeProtocol.VERSION_6;
+        }
         Member member = view.findMember(nodeId);
         if (member == null || member.peerAddress().toString().equals(address)) {
             return true;
@@ -100,6 +158,9 @@ public final class PeerAddresses implements AddressResolver {
         Member member = view.findMember(nodeId);
         if (member == null) {
             return seedAddress != null ? seedAddress : reportedAddresses.get(nodeId);
+        }
+        if (isRunningAtRegisteredAddress(member)) {
+            return member.peerAddress();
         }
         List<HostPort> candidates = Stream.of(seedAddress, member.peerAddress(), findUnregisteredAddress(member))
                 .filter(Objects::nonNull)

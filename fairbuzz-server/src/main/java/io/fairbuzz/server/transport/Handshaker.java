@@ -1,9 +1,9 @@
 package io.fairbuzz.server.transport;
 
 import io.fairbuzz.server.transport.TransportException.Reason;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,46 +20,131 @@ final class Handshaker {
     private final ProtocolVersions versions;
     private volatile String clusterId = "";
     private volatile String advertisedAddress = "";
-    private volatile BiPredicate<String, String> isCurrentProcess = (_, _) -> true;
+    private volatile AddressCheck addressCheck = (_, _) -> true;
+    private volatile @Nullable ProcessGenerations generations;
 
     Handshaker(ProtocolVersions versions) {
         this.versions = versions;
     }
 
     Hello createHello() {
-        return new Hello(versions, clusterId, advertisedAddress);
+        ProcessGenerations known = generations;
+        return new Hello(
+                versions, clusterId, advertisedAddress, known == null ? Map.of() : known.getAcceptedGenerations());
+    }
+
+    /** Also tells {@code peer} of its successor, which this node may only have heard of. */
+    Hello createRefusingHello(PeerProcess peer) {
+        Map<String, Long> generationsByKey = new HashMap<>(createHello().generationsByKey());
+        ProcessGenerations known = findGenerations(peer);
+        if (known != null) {
+            generationsByKey.put(peer.key(), known.getHighestGeneration(peer.key()));
+        }
+        return new Hello(versions, clusterId, advertisedAddress, generationsByKey);
     }
 
     void setClusterId(String newClusterId) {
         clusterId = newClusterId;
     }
 
-    void setProcessCheck(String localAddress, BiPredicate<String, String> check) {
+    void setProcessCheck(String localAddress, AddressCheck check) {
         advertisedAddress = localAddress;
-        isCurrentProcess = check;
+        addressCheck = check;
     }
 
-    /** Returns why a request or response of {@code typeCode} from the process at {@code peerAddress} must not count, or null. */
+    void setGenerations(ProcessGenerations newGenerations) {
+        generations = newGenerations;
+    }
+
+    /** Returns why a request or response of {@code typeCode} from {@code peer} must not count, or null. */
     @Nullable
-    TransportException findProcessRefusal(String nodeId, String peerAddress, int typeCode) {
-        return !MessageType.isReplication(typeCode)
-                        || peerAddress.isEmpty()
-                        || isCurrentProcess.test(nodeId, peerAddress)
+    TransportException findProcessRefusal(PeerProcess peer, int typeCode) {
+        if (!MessageType.isReplication(typeCode)) {
+            return null;
+        }
+        if (!addressCheck.isCurrentProcess(peer.nodeId(), peer.address())) {
+            return new TransportException(
+                    Reason.NOT_DELIVERED,
+                    "the cluster map does not register address=" + peer.address() + " for nodeId=" + peer.nodeId());
+        }
+        ProcessGenerations known = findGenerations(peer);
+        return known == null || known.admitReplication(peer.key(), peer.generation())
                 ? null
-                : new TransportException(
-                        Reason.NOT_DELIVERED,
-                        "the cluster map does not register address=" + peerAddress + " for nodeId=" + nodeId);
+                : createGenerationRefusal(peer, "is not the one that was last reached at that address");
+    }
+
+    /** Like {@link #findProcessRefusal}. A report admits its requester to a group, so the refusal of that one's predecessors must be durable first. */
+    @Nullable
+    TransportException findRequestRefusal(PeerProcess peer, int typeCode) {
+        TransportException refusal = findProcessRefusal(peer, typeCode);
+        ProcessGenerations known = findGenerations(peer);
+        return refusal == null
+                        && typeCode == MessageType.RAFT_RECOVERY.getCode()
+                        && known != null
+                        && !known.isStored(peer.key(), peer.generation())
+                ? createGenerationRefusal(peer, "is not stored yet")
+                : refusal;
+    }
+
+    /** Returns why a connection with {@code peer} must end, or null. */
+    @Nullable
+    TransportException findSupersession(PeerProcess peer) {
+        ProcessGenerations known = findGenerations(peer);
+        return known != null && known.isSuperseded(peer.key(), peer.generation())
+                ? createGenerationRefusal(peer, "has been superseded by a later one")
+                : null;
+    }
+
+    /** See {@link AddressCheck#isReplaced}. */
+    boolean isReplaced(PeerProcess peer) {
+        return addressCheck.isReplaced(peer.nodeId(), peer.address());
+    }
+
+    /** See {@link ProcessGenerations#needsConfirmation}. */
+    boolean needsConfirmation(PeerProcess peer) {
+        ProcessGenerations known = findGenerations(peer);
+        return known != null && known.needsConfirmation(peer.key(), peer.generation());
+    }
+
+    /** See {@link ProcessGenerations#confirmProcess}. */
+    void confirmProcess(PeerProcess peer) {
+        ProcessGenerations known = findGenerations(peer);
+        if (known != null) {
+            known.confirmProcess(peer.key(), peer.generation());
+        }
+    }
+
+    /** Returns null unless both ends have generations. */
+    private @Nullable ProcessGenerations findGenerations(PeerProcess peer) {
+        return peer.generation() == 0 ? null : generations;
+    }
+
+    private static TransportException createGenerationRefusal(PeerProcess peer, String reason) {
+        return new TransportException(
+                Reason.NOT_DELIVERED,
+                "the process of " + peer.key() + " with generation=" + peer.generation() + " " + reason);
     }
 
     int getProtocolVersion(String nodeId) {
         return versionsByNodeId.getOrDefault(nodeId, versions.min());
     }
 
-    /** Throws a {@link TransportException} if the peer belongs to another cluster or shares no protocol version. */
-    void acceptPeer(String nodeId, Hello peer) {
+    /** Throws a {@link TransportException} if the peer belongs to another cluster, shares no protocol version, or has been superseded. */
+    PeerProcess acceptPeer(String nodeId, Hello peer) {
         try {
-            versionsByNodeId.put(nodeId, createHello().negotiateVersion(nodeId, peer));
+            int version = createHello().negotiateVersion(nodeId, peer);
+            PeerProcess process = PeerProcess.fromHello(nodeId, peer);
+            ProcessGenerations known = findGenerations(process);
+            if (known != null) {
+                known.mergeGenerations(process.key(), peer.generationsByKey());
+            }
+            TransportException supersession = findSupersession(process);
+            if (supersession != null) {
+                throw supersession;
+            }
+            versionsByNodeId.put(nodeId, version);
             refusalsByNodeId.remove(nodeId);
+            return process;
         } catch (TransportException refusal) {
             String message = String.valueOf(refusal.getMessage());
             if (!message.equals(refusalsByNodeId.put(nodeId, message))) {

@@ -19,7 +19,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -115,10 +114,15 @@ public final class NettyNodeTransport implements NodeTransport {
 
     /**
      * Two processes with one node ID would have one vote each. So each states its {@code advertisedAddress}, and its replication requests and
-     * responses count only while {@code isCurrentProcess} accepts its node ID and that address. Must precede the first connection.
+     * responses count only while {@code check} accepts its node ID and that address. Must precede the first connection.
      */
-    public void setProcessCheck(String advertisedAddress, BiPredicate<String, String> isCurrentProcess) {
-        handshaker.setProcessCheck(advertisedAddress, isCurrentProcess);
+    public void setProcessCheck(String advertisedAddress, AddressCheck check) {
+        handshaker.setProcessCheck(advertisedAddress, check);
+    }
+
+    /** Also tells apart two processes that advertise the same address. Must precede the first connection. */
+    public void setGenerations(ProcessGenerations generations) {
+        handshaker.setGenerations(generations);
     }
 
     /** Binds this node to a cluster. Existing connections are closed, because they were accepted without the ID. */

@@ -3,6 +3,7 @@ package io.fairbuzz.server.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fairbuzz.server.replication.replica.TestGroup;
 import io.fairbuzz.server.transport.TransportException.Reason;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
@@ -112,6 +113,28 @@ class HandshakeTest {
             assertThat(findFailure(client, type)).hasMessageContaining("does not register address=" + replacedNodeId);
         }
         assertThat(findFailure(client, MessageType.CONTROL)).isNull();
+    }
+
+    @Test
+    void connectionToAReplacedProcessEndsSoThatItsSuccessorIsDialed() throws IOException {
+        NettyNodeTransport client = startNode("client", "one");
+        client.setProcessCheck("client:1", new AddressCheck() {
+            @Override
+            public boolean isCurrentProcess(String nodeId, String address) {
+                return address.equals("second:1");
+            }
+
+            @Override
+            public boolean isReplaced(String nodeId, String address) {
+                return !isCurrentProcess(nodeId, address);
+            }
+        });
+        startNode("server", "one").setProcessCheck("first:1", (_, _) -> true);
+        assertThat(findFailure(client, MessageType.RAFT)).isNotNull();
+
+        startNode("server", "one").setProcessCheck("second:1", (_, _) -> true);
+
+        TestGroup.waitUntil("the successor answers", () -> findFailure(client, MessageType.RAFT) == null);
     }
 
     @Test

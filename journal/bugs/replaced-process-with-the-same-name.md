@@ -1,0 +1,20 @@
+# A replaced process voted under its successor's name, or kept a node from reaching the successor
+
+Both were found by a model tester on real processes, after [the first fix](two-processes-with-one-id.md).
+
+## The same advertised name
+
+- **Symptom.** A frozen machine resumed after another had taken over its node ID and name, as a force-deleted pod can. In a partition, 2 to 4 of 6 questions were ruled twice.
+- **Cause.** Nodes told processes apart only by their advertised address.
+- **Fix.** [Process generations](../decisions/process-generations.md). In the tester's script, the first process now exits 0.4 s after it resumes, and no ruling differs.
+  Once the cluster writes protocol version 6, a process of 0.5.0, which states no address, no longer counts either.
+- **Test.** `SupersededProcessTest`, `PeerAddressesTest`.
+
+## A seed's address that leads to the former machine
+
+- **Symptom.** A restarted node never caught up, and one more crash stopped every shard.
+- **Causes.** It kept its connection to the refused process, and so never dialed the registered address. Its own control replica knew no leader yet,
+  so after 5 s it even accepted the former machine. That is why closing the connection after 8 s had not helped.
+- **Fix.** When a process at an unregistered address appears, the node asks the registered address once a second who runs there. While the member answers, connections to the other
+  process are closed, only the registered address is dialed, and no other is accepted. Without an answer nothing changes, so a cluster whose addresses have all changed still starts.
+- **Test.** `HandshakeTest`, `PeerAddressesTest`. In the tester's script, the node is ready 4 s after its start.

@@ -1,0 +1,29 @@
+# Two processes with one node ID and address are ordered by generations
+
+**Problem.** A replacement with the same advertised name is admitted on the reports of its peers, as if its predecessor had crashed. A predecessor that was only frozen
+then has a second vote, and [questions were ruled twice](../bugs/replaced-process-with-the-same-name.md).
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Register each process in the cluster map | With one node down, the control group has no leader until the restarted node votes |
+| Refuse every process that was seen before the last one to get a report | A node that restarts forgets the order, and one that meets the two in the other order refuses the wrong one |
+| An ID for each data directory | A cloned disk has the same one, and an old disk must still be able to return |
+| A generation for each process, which each reporter stores | Chosen |
+
+**Rule.** Each handshake states the sender's generation, and those of the processes that it has replicated with. A node stores a process's generation in the file `process-generations`
+before it gives it a report, and from then on refuses every lower one of that node ID and address. It checks again before it sends a response, because the request may have been queued.
+The reports that admit a replica intersect every quorum, so the predecessor commits nothing more. A refused process learns the higher generation from its next handshake, and exits.
+
+**Choosing a generation.** It exceeds the wall clock and the stored one. The clock only saves a round: a process that has not replicated yet goes above whatever a peer knows.
+
+**A former machine that restarts** has the highest generation, and would evict its successor, whose service would then evict it in turn. So a higher generation counts only once a node's own connection
+to that address has reached it. While the connection still leads to the earlier process, the newer one is refused altogether.
+
+**A node that loses its disk** learns the generations from its other peers' handshakes.
+
+**Different addresses** have separate generations, because the map orders those. Otherwise a node that is cut off with a former machine could later evict the registered process.
+
+**Cost.** One synced write at each start, and one on each peer, which delays the first report by a round. After a machine's crash, a peer needs up to 3 s to give up its connection to the predecessor.
+A node that cannot dial a restarted peer no longer replicates with it. Each replication message costs a few more hash lookups.
+
+**Limit.** A node with an empty disk that gets a superseded process's report before its first handshake with any other peer can count that report in its first round.
