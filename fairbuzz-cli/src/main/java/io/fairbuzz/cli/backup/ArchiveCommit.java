@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * {@code sequence}, up to this one.
  *
  * @param sequence counts from 1, without gaps
- * @param epochMillis follows every change in this commit, by the follower's clock, and never falls
+ * @param epochMillis follows every change in this commit, by the follower's clock. See {@link ArchiveClock#readEpochMillis}
+ * @param followedMillis for how long followers have run before this commit, by their monotonic clocks
  * @param restorableSequence the last commit up to this one that is a consistent cut and has a copy of every shard, or 0
  * @param changes the changes of all shards since the previous commit
  */
@@ -18,6 +19,7 @@ record ArchiveCommit(
         String clusterId,
         long sequence,
         long epochMillis,
+        long followedMillis,
         long restorableSequence,
         String signingKeyId,
         Map<Integer, Shard> shards,

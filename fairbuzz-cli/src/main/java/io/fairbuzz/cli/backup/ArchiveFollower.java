@@ -44,7 +44,7 @@ record ArchiveFollower(AdminClient client, ObjectStore store, Duration history) 
                     shardIds,
                     store,
                     history,
-                    InstantSource.system(),
+                    new ArchiveClock(InstantSource.system(), System::nanoTime),
                     executor,
                     ArchiveFollower::reportEvent);
             writer.reloadHead();

@@ -4,7 +4,6 @@ import io.fairbuzz.cli.backup.CutCollector.ShardCut;
 import io.fairbuzz.protocol.cluster.ChangeCheckpoint;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +21,7 @@ final class ArchiveWriter {
     private final CutCollector collector;
     private final ShardCopier copier;
     private final Duration history;
-    private final InstantSource clock;
+    private final ArchiveClock clock;
     private final Consumer<String> reporter;
 
     /** What the last check has found, until a commit has given up the copies that it affects. */
@@ -43,14 +42,14 @@ final class ArchiveWriter {
             Collection<Integer> shardIds,
             ObjectStore store,
             Duration history,
-            InstantSource clock,
+            ArchiveClock clock,
             ExecutorService executor,
             Consumer<String> reporter) {
         this.source = source;
         this.log = new CommitLog(store);
         this.objects = new DataObjects(store);
         this.collector = new CutCollector(source, shardIds);
-        this.copier = new ShardCopier(source, objects, history, clock, executor, reporter);
+        this.copier = new ShardCopier(source, objects, history, clock.getWallClock(), executor, reporter);
         this.history = history;
         this.clock = clock;
         this.reporter = reporter;
@@ -68,6 +67,9 @@ final class ArchiveWriter {
         boolean changed = !Objects.equals(head, newest);
         isHeadOrphaned = newest != null && (newest.sequence() < listedSequence || !log.hasAncestors(newest));
         lastSequence = Math.max(listedSequence, newest == null ? 0 : newest.sequence());
+        if (changed && newest != null) {
+            clock.adoptHead(newest);
+        }
         head = newest;
         return changed;
     }
@@ -83,7 +85,7 @@ final class ArchiveWriter {
         Map<Integer, ArchiveCommit.Shard> archived = parent == null ? Map.of() : parent.shards();
         CutCollector.Cut collected = collector.collectCut(archived);
         Map<Integer, ShardCut> cut = collected.shards();
-        long epochMillis = Math.max(clock.millis() + 1, parent == null ? 0 : parent.epochMillis());
+        long epochMillis = clock.readEpochMillis(parent == null ? 0 : parent.epochMillis());
         long sequence = lastSequence + 1;
         ArchiveCommit.ObjectRun changes = writeChanges(cut, sequence);
         ArchiveChecker.DamageException found = damage.get();
@@ -102,6 +104,7 @@ final class ArchiveWriter {
                     source.getClusterId(),
                     sequence,
                     epochMillis,
+                    clock.readFollowedMillis(),
                     isPoint ? sequence : earlierRestorable,
                     source.readSigningKeyId(),
                     shards,
@@ -140,7 +143,11 @@ final class ArchiveWriter {
             damage.set(exception);
             return false;
         }
-        ArchiveCommit oldestPoint = log.findRestorePoint(clock.millis() - history.toMillis());
+        // A wall clock that has stepped forward would expire the whole history.
+        long maxEpochMillis = clock.getWallClock().millis() - history.toMillis();
+        long maxFollowedMillis = clock.readFollowedMillis() - history.toMillis();
+        ArchiveCommit oldestPoint = log.findLastPoint(
+                commit -> commit.epochMillis() > maxEpochMillis || commit.followedMillis() > maxFollowedMillis);
         if (oldestPoint != null) {
             long oldestSequence = Math.min(oldestPoint.getOldestNeededSequence(), point.getOldestNeededSequence());
             log.deleteBefore(oldestSequence);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,14 @@ record CommitLog(ObjectStore store) {
     /** Returns the newest restorable commit that has no change after {@code epochMillis}, or null if none is left. */
     @Nullable
     ArchiveCommit findRestorePoint(long epochMillis) throws IOException {
+        return findLastPoint(commit -> commit.epochMillis() > epochMillis);
+    }
+
+    /** Returns the newest restorable commit before those that {@code isTooLate} accepts, or null if none is left. */
+    @Nullable
+    ArchiveCommit findLastPoint(Predicate<ArchiveCommit> isTooLate) throws IOException {
         ArchiveCommit found = findIntactHead();
-        if (found != null && found.epochMillis() > epochMillis) {
+        if (found != null && isTooLate.test(found)) {
             // A damaged archive can have gaps.
             List<Long> sequences =
                     new ArrayList<>(listSequences(Integer.MAX_VALUE).reversed());
@@ -79,7 +86,7 @@ record CommitLog(ObjectStore store) {
                 if (commit == null) {
                     sequences.remove(middle);
                     high--;
-                } else if (commit.epochMillis() > epochMillis) {
+                } else if (isTooLate.test(commit)) {
                     high = middle - 1;
                 } else {
                     found = commit;

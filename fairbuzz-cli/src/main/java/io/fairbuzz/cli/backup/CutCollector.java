@@ -27,10 +27,12 @@ final class CutCollector {
     record Cut(Map<Integer, ShardCut> shards, boolean isConsistent) {}
 
     private final ChangeSource source;
+    private final CheckpointOpener opener;
     private final Set<Integer> shardIds;
 
     CutCollector(ChangeSource source, Collection<Integer> shardIds) {
         this.source = source;
+        opener = new CheckpointOpener(source);
         this.shardIds = new TreeSet<>(shardIds);
     }
 
@@ -65,11 +67,11 @@ final class CutCollector {
 
     /** A shard records its changes from its first archived position on. */
     private ChangeCheckpoint startShard(int shard, ArchiveCommit.@Nullable Shard archived) throws IOException {
-        ChangeCheckpoint position = source.openChanges(shard, ChangeSource.NO_CHANGES, null);
+        ChangeCheckpoint position = opener.openChanges(shard, ChangeSource.NO_CHANGES);
         if (position.archivedPosition() == null) {
             requireHistory(shard, archived, position);
             source.markArchived(shard, 0);
-            return source.openChanges(shard, ChangeSource.NO_CHANGES, null);
+            return opener.openChanges(shard, ChangeSource.NO_CHANGES);
         }
         return position;
     }
@@ -79,8 +81,8 @@ final class CutCollector {
         if (earlier == null) {
             return startShard(shard, archived);
         }
-        ChangeCheckpoint checkpoint = source.openChanges(
-                shard, archived == null ? ChangeSource.NO_CHANGES : archived.index(), earlier.checkpointId());
+        ChangeCheckpoint checkpoint =
+                opener.openChanges(shard, archived == null ? ChangeSource.NO_CHANGES : archived.index());
         if (checkpoint.archivedPosition() == null) {
             throw new IOException("shard=" + shard + " has stopped recording its changes");
         }

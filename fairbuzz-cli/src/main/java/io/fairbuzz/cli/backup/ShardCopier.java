@@ -17,6 +17,7 @@ import java.util.function.Consumer;
  */
 final class ShardCopier {
     private final ChangeSource source;
+    private final CheckpointOpener opener;
     private final DataObjects objects;
     private final Duration maxCopyAge;
     private final InstantSource clock;
@@ -32,6 +33,7 @@ final class ShardCopier {
             ExecutorService executor,
             Consumer<String> reporter) {
         this.source = source;
+        opener = new CheckpointOpener(source);
         this.objects = objects;
         this.maxCopyAge = maxCopyAge;
         this.clock = clock;
@@ -77,7 +79,7 @@ final class ShardCopier {
 
     private Copy copyShard(int shard, long sequence) throws IOException {
         long startedAt = clock.millis();
-        ChangeCheckpoint checkpoint = source.openChanges(shard, null, null);
+        ChangeCheckpoint checkpoint = opener.openChanges(shard, null);
         DataObjects.RunWriter writer = objects.startRun(sequence);
         source.copyPages(shard, checkpoint, writer);
         return new Copy(sequence, startedAt, checkpoint.index(), writer.finishRun());

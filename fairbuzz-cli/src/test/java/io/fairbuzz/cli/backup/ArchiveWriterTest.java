@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchiveWriterTest {
     private static final Duration HISTORY = Duration.ofHours(1);
@@ -45,6 +46,7 @@ class ArchiveWriterTest {
     private final ExecutorService executor = Executors.newSingleThreadExecutor();
     private final List<String> reports = new ArrayList<>();
     private volatile Instant now = Instant.parse("2027-01-10T20:00:00Z");
+    private volatile Duration clockError = Duration.ZERO;
     private ObjectStore store;
     private ArchiveWriter writer;
 
@@ -113,6 +115,58 @@ class ArchiveWriterTest {
         assertThat(readAllData()).contains("kept-player").doesNotContain("in-deleted-room", "erased-player");
         assertThat(restorePoint(now.minus(HISTORY))).isEqualTo(cluster.describeState());
         assertThatThrownBy(() -> restorePoint(beforeErasure)).hasMessageContaining("no point at or before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void forwardStepOfTheClockExpiresNoPoint(boolean restarts) throws Exception {
+        catchUp(writer);
+        List<String> earlierState = cluster.describeState();
+        Instant earlier = now;
+        deleteRoom(0, ROOM);
+        catchUp(writer);
+
+        for (int stepCount = 1; stepCount <= 2; stepCount++) {
+            clockError = Duration.ofDays(stepCount);
+            writer = restarts ? createWriter(store) : writer;
+            catchUp(writer);
+            assertThat(writer.checkAndPruneArchive()).isTrue();
+        }
+
+        assertThat(restorePoint(earlier)).isEqualTo(earlierState);
+    }
+
+    @Test
+    void pointsAfterACorrectedStepOfTheClockHaveTheirTrueTimes() throws Exception {
+        catchUp(writer);
+        clockError = Duration.ofDays(365);
+        ruleNextQuestion();
+        catchUp(writer);
+
+        clockError = Duration.ZERO;
+        ruleNextQuestion();
+        catchUp(writer);
+
+        assertThat(restorePoint(now)).isEqualTo(cluster.describeState());
+    }
+
+    @Test
+    void failedCyclesLeaveAtMostOneCheckpointOfEachShard() throws Exception {
+        catchUp(writer);
+        ruleNextQuestion();
+        cluster.checkpointListener = shard -> {
+            if (shard == 1) {
+                throw new UncheckedIOException(new IOException("injected"));
+            }
+        };
+
+        for (int cycle = 0; cycle < 10; cycle++) {
+            assertThatThrownBy(writer::archiveChanges).hasMessageContaining("injected");
+        }
+
+        synchronized (cluster) {
+            assertThat(cluster.openCheckpointIds).hasSizeLessThanOrEqualTo(2);
+        }
     }
 
     @Test
@@ -494,8 +548,12 @@ class ArchiveWriterTest {
         }
     }
 
+    private ArchiveClock createClock() {
+        return new ArchiveClock(() -> now.plus(clockError), () -> now.toEpochMilli() * 1_000_000);
+    }
+
     private ArchiveWriter createWriter(ObjectStore target) throws IOException {
-        var created = new ArchiveWriter(cluster, Set.of(0), target, HISTORY, () -> now, executor, reports::add);
+        var created = new ArchiveWriter(cluster, Set.of(0), target, HISTORY, createClock(), executor, reports::add);
         created.reloadHead();
         return created;
     }
@@ -512,7 +570,7 @@ class ArchiveWriterTest {
                     }
                     return method.invoke(cluster, arguments);
                 });
-        var created = new ArchiveWriter(source, Set.of(0), store, HISTORY, () -> now, executor, reports::add);
+        var created = new ArchiveWriter(source, Set.of(0), store, HISTORY, createClock(), executor, reports::add);
         created.reloadHead();
         return created;
     }

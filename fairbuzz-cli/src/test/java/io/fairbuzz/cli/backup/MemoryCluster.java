@@ -9,9 +9,11 @@ import io.fairbuzz.core.log.LogRecord;
 import io.fairbuzz.protocol.cluster.ChangeCheckpoint;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +29,9 @@ final class MemoryCluster implements ChangeSource {
 
     private final List<Function<byte[], List<StoredValue>>> checkpoints = new ArrayList<>();
     private long lastIndex;
+
+    /** Those that were neither replaced nor read to their end. */
+    final Set<Long> openCheckpointIds = new HashSet<>();
 
     /** The records of {@code write} form one log entry. */
     synchronized void applyEntry(int shard, Consumer<BackupFixture> write) {
@@ -73,6 +78,7 @@ final class MemoryCluster implements ChangeSource {
 
     @Override
     public synchronized ChangeCheckpoint openChanges(int shard, Long afterIndex, Long replacedCheckpointId) {
+        openCheckpointIds.remove(replacedCheckpointId);
         BackupFixture fixture = shards.get(shard);
         ChangeJournal journal = getJournal(shard);
         boolean complete = afterIndex == null || journal.hasChangesAfter(afterIndex);
@@ -80,6 +86,7 @@ final class MemoryCluster implements ChangeSource {
         if (afterIndex == null || (complete && afterIndex < journal.getAppliedIndex())) {
             KeyValueStore copy = fixture.store.copy();
             checkpointId = (long) checkpoints.size();
+            openCheckpointIds.add(checkpointId);
             checkpoints.add((afterIndex == null
                             ? fixture.state.getArchive().captureAllChanges()
                             : fixture.state.getArchive().captureChanges(afterIndex))
@@ -102,10 +109,11 @@ final class MemoryCluster implements ChangeSource {
 
     @Override
     public synchronized byte[] exportPage(int shard, long checkpointId, byte[] afterKey) throws IOException {
-        return new BackupPage(
-                        NodeProtocol.VERSION_6,
-                        checkpoints.get((int) checkpointId).apply(afterKey))
-                .encode();
+        List<StoredValue> values = checkpoints.get((int) checkpointId).apply(afterKey);
+        if (values.isEmpty()) {
+            openCheckpointIds.remove(checkpointId);
+        }
+        return new BackupPage(NodeProtocol.VERSION_6, values).encode();
     }
 
     @Override
