@@ -2,7 +2,6 @@ package io.fairbuzz.server.transport;
 
 import io.fairbuzz.server.storage.ChecksummedFile;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -15,7 +14,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Orders the processes that have the same node ID and advertised address, which together form a key. Each has a higher generation
@@ -65,7 +63,9 @@ public final class ProcessGenerations {
         this.localKey = localKey;
         this.writeExecutor = writeExecutor;
         this.onFatalError = onFatalError;
-        readFile().forEach(this::recordAcceptance);
+        if (Files.exists(file)) {
+            ChecksummedFile.readJson(file, Content.class).generationsByKey().forEach(this::recordAcceptance);
+        }
         long clockNanos = TimeUnit.SECONDS.toNanos(Math.clamp(startTime.getEpochSecond(), 0, MAX_CLOCK_SECONDS));
         recordAcceptance(localKey, generateSuccessor(Math.max(clockNanos, getHighestGeneration(localKey))));
         writeFile();
@@ -169,18 +169,6 @@ public final class ProcessGenerations {
             acceptedGenerations.pollFirstEntry();
         }
         acceptedSnapshot = new LinkedHashMap<>(acceptedGenerations);
-    }
-
-    private Map<String, Long> readFile() {
-        try {
-            return Files.exists(file)
-                    ? ChecksummedFile.readJson(file, Content.class).generationsByKey()
-                    : Map.of();
-        } catch (IOException | UncheckedIOException exception) {
-            LoggerFactory.getLogger(ProcessGenerations.class)
-                    .error("Ignoring {}, whose content the peers will supply: {}", file, exception.toString());
-            return Map.of();
-        }
     }
 
     private void writeFile() throws IOException {
