@@ -2,7 +2,7 @@ import { CLOSE_CODE_ABNORMAL, CLOSE_CODE_LEAVE } from './close-codes.js';
 import { reportUncaughtError } from './platform.js';
 import { Stopwatch } from './stopwatch.js';
 /** @import { EndpointProber } from './endpoint-prober.js' */
-/** @import { ClientMessage, ServerMessage, Welcome } from './messages.js' */
+/** @import { ClientMessage, Ping, ServerMessage, Welcome } from './messages.js' */
 
 /** An attempt without a welcome is replaced after this long, which bounds the backoff of TCP's retransmissions. */
 export const ATTEMPT_TIMEOUT_MS = 8000;
@@ -37,10 +37,11 @@ export class Connection {
   isMoving = false;
   /** The first ping since the session's last dial or open question. */
   firstPingAtMs = Infinity;
-  #maxFrameGapMs = INITIAL_FRAME_GAP_MS;
   /** Whether the last ping asked for a permit before each dial of a standby. */
-  #needsStandbyPermit = false;
-  #hasStandbyPermit = false;
+  needsStandbyPermit = false;
+  /** @type {Ping | undefined} The latest ping that permits a dial of a standby, until it is used. */
+  #standbyPermit;
+  #maxFrameGapMs = INITIAL_FRAME_GAP_MS;
   /** The extended timeouts of a node with many players. */
   #timeouts = { reply_ms: 0, promotion_ms: 0 };
   #promotedAtMs = 0;
@@ -176,11 +177,11 @@ export class Connection {
     this.#listener.onOpen(this);
   }
 
-  /** Returns whether this main connection's node lets the session dial a standby, and uses up its permit. */
+  /** Returns the unused permit to dial a standby, if any, and uses it up. */
   takeStandbyPermit() {
-    const isPermitted = this.#hasStandbyPermit || !this.#needsStandbyPermit;
-    this.#hasStandbyPermit = false;
-    return isPermitted;
+    const permit = this.#standbyPermit;
+    this.#standbyPermit = undefined;
+    return permit;
   }
 
   /** @param {ServerMessage} message */
@@ -189,8 +190,8 @@ export class Connection {
       this.send({ type: 'pong', id: message.id });
       // A ping that precedes the promotion's welcome states a standby's interval.
       if (!this.isPromoting) this.#maxFrameGapMs = message.next_ms;
-      this.#needsStandbyPermit = typeof message.standby_permit === 'boolean';
-      this.#hasStandbyPermit ||= message.standby_permit === true;
+      this.needsStandbyPermit = typeof message.standby_permit === 'boolean';
+      if (message.standby_permit === true) this.#standbyPermit = message;
     } else if (message.type === 'timeouts') {
       this.#timeouts = message;
     } else if (message.type === 'move') {

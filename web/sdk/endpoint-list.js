@@ -10,6 +10,7 @@ const BALANCER_STANDBY_ATTEMPT_COUNT = 3;
 
 const removeQuery = (/** @type {string} */ url) => url.split('?')[0];
 const getOrigin = (/** @type {string} */ url) => removeQuery(url).split('/')[2];
+const getHost = (/** @type {string} */ url) => getOrigin(url)?.replace(/:\d+$/, '');
 
 /** A session's endpoints in dial order, each with its backoff. */
 export class EndpointList {
@@ -47,6 +48,14 @@ export class EndpointList {
   isBalancerUrl(url) {
     const workingUrls = this.#isBehindProxy ? this.#configuredUrls : this.listUrls();
     return workingUrls.every((other) => removeQuery(other) === removeQuery(url));
+  }
+
+  /**
+   * Returns whether one proxy may carry the connections to `url` and to another node.
+   * @param {string} url
+   */
+  isSharedHost(url) {
+    return this.isBalancerUrl(url) || this.listUrls().some((other) => other !== url && getHost(other) === getHost(url));
   }
 
   /** Returns the first balancer URL, of which there must be one, and moves it to the end. */

@@ -123,7 +123,7 @@
 /** @typedef {{type: 'media', revision: number, urls: string[]}} MediaList */
 /** @typedef {{type: 'message', revision: number, message: unknown}} HostMessage */
 /** @typedef {{type: 'move', endpoints: string[]}} Move */
-/** @typedef {{type: 'ping', id: number, next_ms: number, standby_permit?: boolean}} Ping */
+/** @typedef {{type: 'ping', id: number, next_ms: number, standby_permit?: boolean, standby_endpoints?: string[]}} Ping */
 /** @typedef {{type: 'timeouts', reply_ms: number, promotion_ms: number}} Timeouts */
 /** @typedef {{type: 'cutoff', question: number, cutoff_us: number}} Cutoff */
 /** @typedef {{type: 'receipt', question: number, reaction_us: number}} Receipt */

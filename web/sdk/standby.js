@@ -17,6 +17,8 @@ const INITIAL_BACKOFF_MS = 500;
 const MAX_BACKOFF_MS = 300_000;
 /** A standby that ends sooner counts as a failed attempt, because a full node drops each one. */
 const STABLE_AGE_MS = 60_000;
+/** A permit that arrives this soon after a standby's welcome may have been sent before it. */
+const ANNOUNCEMENT_MS = 3000;
 const MIN_JITTER = 0.2;
 
 /**
@@ -43,6 +45,8 @@ export class Standby {
   #joinedMainNode;
   /** The latest question whose prompt has arrived on `#connection`, or 0. */
   #hedgedQuestion = 0;
+  /** The dials since the last welcome. */
+  #failedDialCount = 0;
   #backoffMs = INITIAL_BACKOFF_MS;
   #nextDialAtMs = Infinity;
   #closingEndMs = -Infinity;
@@ -71,22 +75,29 @@ export class Standby {
   applyPolicy(main) {
     if (main.welcome !== this.#mainWelcome) this.#adoptMain(main);
     const connection = this.#connection;
-    if (connection && this.#needsReplacement(connection) && (!connection.isWelcomed || this.#listener.isSettled())) {
+    const permit = main.takeStandbyPermit();
+    const isUnusable = connection && (this.#needsReplacement(connection) || (permit && this.#isDisowned(connection)));
+    if (isUnusable && (!connection.isWelcomed || this.#listener.isSettled())) {
       connection.close(CLOSE_CODE_SURPLUS);
       this.recordClose(connection);
       this.#handleLoss(connection);
     }
-    if (!this.#connection && performance.now() >= this.#nextDialAtMs && main.takeStandbyPermit()) {
+    const isDialDue = permit
+      ? this.#urls.length > 0 && performance.now() >= this.#closingEndMs
+      : !main.needsStandbyPermit && performance.now() >= this.#nextDialAtMs;
+    if (!this.#connection && isDialDue) {
+      if (permit?.standby_endpoints?.length) this.#adoptUrls(main, permit.standby_endpoints);
       this.#dialNextUrl(main);
     }
   }
 
   /**
-   * Postpones the next dial if `closed` was silent.
+   * Postpones the next dial if `closed` was silent and may hold a proxy's slots.
    * @param {Connection} closed A connection that the session has just closed.
    */
   recordClose(closed) {
-    if (!closed.isWelcomed || !this.#listener.isOverdue(closed)) return;
+    if (!closed.isWelcomed || !this.#listener.isOverdue(closed) || !this.#endpoints.isSharedHost(closed.dialedUrl))
+      return;
     this.#closingEndMs = performance.now() + CLOSING_TIMEOUT_MS;
     this.#scheduleDial(DELAY_AFTER_LOSS_MS);
   }
@@ -130,8 +141,33 @@ export class Standby {
     this.#main = main;
     this.#mainWelcome = main.welcome;
     this.#urls = main.node && offeredUrls.length > 0 ? this.#endpoints.listStandbyUrls(offeredUrls, main) : [];
+    this.#failedDialCount = 0;
     this.#backoffMs = INITIAL_BACKOFF_MS;
     this.#scheduleDial(isAfterLoss ? DELAY_AFTER_LOSS_MS : INITIAL_DELAY_MS);
+  }
+
+  /**
+   * Skips one URL for each failed dial, because the session may reach only its configured endpoints.
+   * @param {Connection} main
+   * @param {string[]} offeredUrls
+   */
+  #adoptUrls(main, offeredUrls) {
+    const urls = this.#endpoints.listStandbyUrls(offeredUrls, main);
+    const firstIndex = this.#failedDialCount % urls.length;
+    this.#urls = [...urls.slice(firstIndex), ...urls.slice(0, firstIndex)];
+  }
+
+  /**
+   * Returns whether a permit shows that the server has lost `standby`, whose own timeout takes up to 21.5 s. Behind a proxy
+   * it is kept, because no other could follow for `CLOSING_TIMEOUT_MS`.
+   * @param {Connection} standby
+   */
+  #isDisowned(standby) {
+    return (
+      standby.isWelcomed &&
+      performance.now() >= standby.dialedAtMs + standby.joinDurationMs + ANNOUNCEMENT_MS &&
+      !this.#endpoints.isSharedHost(standby.dialedUrl)
+    );
   }
 
   /**
@@ -146,6 +182,7 @@ export class Standby {
   /** @param {Connection} lost */
   #handleLoss(lost) {
     this.#connection = undefined;
+    this.#failedDialCount = lost.isWelcomed ? 0 : this.#failedDialCount + 1;
     if (performance.now() - lost.dialedAtMs >= STABLE_AGE_MS) this.#backoffMs = INITIAL_BACKOFF_MS;
     const isFailure = lost.isWelcomed && !lost.isMoving && lost.node !== this.#main?.node;
     this.#scheduleDial(Math.max(this.#backoffMs, isFailure ? DELAY_AFTER_LOSS_MS : 0));

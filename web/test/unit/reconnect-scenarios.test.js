@@ -86,6 +86,7 @@ class ScenarioRunner {
           id: 1,
           next_ms: Number(args[0]),
           standby_permit: args[1] && args[1] === 'permit=true',
+          standby_endpoints: args[2] && parseEndpoints(args[2].replace('standby=', '')),
         });
       case 'timeouts':
         return socket.deliver({ type: 'timeouts', reply_ms: Number(args[0]), promotion_ms: Number(args[1]) });

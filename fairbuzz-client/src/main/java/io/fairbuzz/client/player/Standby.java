@@ -32,6 +32,9 @@ final class Standby implements SessionConnection.Owner {
     /** A standby that ends sooner counts as a failed attempt, because a full node drops each one. */
     private static final long STABLE_AGE_MICROS = 60_000_000;
 
+    /** A permit that arrives this soon after a standby's welcome may have been sent before it. */
+    private static final long ANNOUNCEMENT_MICROS = 3_000_000;
+
     private static final double MIN_JITTER = 0.2;
 
     interface Listener {
@@ -64,6 +67,9 @@ final class Standby implements SessionConnection.Owner {
     /** The latest question whose prompt has arrived on {@link #connection}, or 0. */
     private int hedgedQuestion;
 
+    /** The dials since the last welcome. */
+    private int failedDialCount;
+
     private long backoffMicros = INITIAL_BACKOFF_MICROS;
     private long nextDialMicros = NEVER;
     private long closingEndMicros = Long.MIN_VALUE;
@@ -91,7 +97,9 @@ final class Standby implements SessionConnection.Owner {
         if (currentMain.welcome != mainWelcome) {
             adoptMain(currentMain, nowMicros);
         }
-        if (connection != null && needsReplacement(connection, nowMicros)) {
+        ServerMessage.Ping permit = currentMain.takeStandbyPermit();
+        if (connection != null
+                && (needsReplacement(connection, nowMicros) || (permit != null && isDisowned(connection, nowMicros)))) {
             if (connection.isWelcomed() && !listener.isSettled()) {
                 return NEVER;
             }
@@ -103,18 +111,24 @@ final class Standby implements SessionConnection.Owner {
             recordClose(connection, nowMicros);
             handleLoss(connection, nowMicros);
         }
-        if (connection == null && nowMicros >= nextDialMicros) {
-            if (!currentMain.takeStandbyPermit()) {
-                return NEVER;
+        boolean isDialDue = permit != null
+                ? !urls.isEmpty() && nowMicros >= closingEndMicros
+                : !currentMain.needsStandbyPermit && nowMicros >= nextDialMicros;
+        if (connection == null && isDialDue) {
+            if (permit != null && !permit.standbyEndpoints().isEmpty()) {
+                adoptUrls(currentMain, permit.standbyEndpoints());
             }
             dialNextUrl(nowMicros);
         }
-        return connection == null ? nextDialMicros : connection.overdueMicros;
+        if (connection != null) {
+            return connection.overdueMicros;
+        }
+        return currentMain.needsStandbyPermit ? NEVER : nextDialMicros;
     }
 
-    /** Postpones the next dial if {@code closed}, which the session has just closed, was silent. */
+    /** Postpones the next dial if {@code closed}, which the session has just closed, was silent and may hold a proxy's slots. */
     void recordClose(SessionConnection closed, long nowMicros) {
-        if (closed.isWelcomed() && !closed.isResponsive(nowMicros)) {
+        if (closed.isWelcomed() && !closed.isResponsive(nowMicros) && endpoints.isSharedHost(closed.dialedUrl)) {
             closingEndMicros = nowMicros + CLOSING_TIMEOUT_MICROS;
             scheduleDial(DELAY_AFTER_LOSS_MICROS, nowMicros);
         }
@@ -196,6 +210,7 @@ final class Standby implements SessionConnection.Owner {
         main = newMain;
         mainWelcome = welcome;
         urls.clear();
+        failedDialCount = 0;
         if (welcome.node() != null && !welcome.standbyEndpoints().isEmpty()) {
             setUrls(newMain, welcome.standbyEndpoints());
         }
@@ -206,6 +221,22 @@ final class Standby implements SessionConnection.Owner {
     private void setUrls(SessionConnection currentMain, List<String> offeredUrls) {
         urls.clear();
         urls.addAll(endpoints.listStandbyUrls(offeredUrls, currentMain.dialedUrl, currentMain.endpoint));
+    }
+
+    /** Skips one URL for each failed dial, because the session may reach only its configured endpoints. */
+    private void adoptUrls(SessionConnection currentMain, List<String> offeredUrls) {
+        setUrls(currentMain, offeredUrls);
+        Collections.rotate(urls, -failedDialCount);
+    }
+
+    /**
+     * Returns whether a permit shows that the server has lost {@code standby}, whose own timeout takes up to 21.5 s. Behind a
+     * proxy it is kept, because no other could follow for {@link #CLOSING_TIMEOUT_MICROS}.
+     */
+    private boolean isDisowned(SessionConnection standby, long nowMicros) {
+        return standby.isWelcomed()
+                && nowMicros >= standby.dialMicros + standby.joinDurationMicros + ANNOUNCEMENT_MICROS
+                && !endpoints.isSharedHost(standby.dialedUrl);
     }
 
     /** The server accepts a standby on the node that its join names only if there is no other node. */
@@ -219,6 +250,7 @@ final class Standby implements SessionConnection.Owner {
 
     private void handleLoss(SessionConnection lost, long nowMicros) {
         connection = null;
+        failedDialCount = lost.isWelcomed() ? 0 : failedDialCount + 1;
         if (nowMicros - lost.dialMicros >= STABLE_AGE_MICROS) {
             backoffMicros = INITIAL_BACKOFF_MICROS;
         }

@@ -100,7 +100,11 @@ class ReconnectScenarioTest {
                 listener.onMessage(new ServerMessage.Ping(
                         1,
                         Integer.parseInt(arguments.get(0)),
-                        arguments.size() == 1 ? null : arguments.get(1).equals("permit=true")));
+                        arguments.size() == 1 ? null : arguments.get(1).equals("permit=true"),
+                        arguments.size() < 3
+                                ? List.of()
+                                : List.of(
+                                        arguments.get(2).replace("standby=", "").split(","))));
             case "timeouts" ->
                 listener.onMessage(new ServerMessage.Timeouts(
                         Integer.parseInt(arguments.get(0)), Integer.parseInt(arguments.get(1))));

@@ -39,8 +39,14 @@ public sealed interface ServerMessage {
      * Until the next ping, no gap between frames exceeds {@code nextMillis}.
      *
      * @param standbyPermit null unless the node paces standbys. Then each dial of a standby needs a ping with true
+     * @param standbyEndpoints if not empty, they replace those of the welcome
      */
-    record Ping(long id, int nextMillis, @Nullable Boolean standbyPermit) implements ServerMessage {
+    record Ping(long id, int nextMillis, @Nullable Boolean standbyPermit, List<String> standbyEndpoints)
+            implements ServerMessage {
+        public Ping(long id, int nextMillis, @Nullable Boolean standbyPermit) {
+            this(id, nextMillis, standbyPermit, List.of());
+        }
+
         public Ping(long id, int nextMillis) {
             this(id, nextMillis, null);
         }

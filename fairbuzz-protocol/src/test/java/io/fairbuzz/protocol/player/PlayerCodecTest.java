@@ -61,6 +61,7 @@ class PlayerCodecTest {
                 new ServerMessage.Welcome(text, text, List.of(text, "ws://b")),
                 new ServerMessage.Ping(micros, question),
                 new ServerMessage.Ping(micros, question, question > 0),
+                new ServerMessage.Ping(micros, question, true, List.of("wss://n2.test/v1/play")),
                 new ServerMessage.Prompt(question, text, json, 100, micros, true),
                 new ServerMessage.Prompt(question, text, "{\"a\": [1.50, " + json + "]}", 100, 0, false),
                 new ServerMessage.Prompt(question, text, "null", 100, 0, true),

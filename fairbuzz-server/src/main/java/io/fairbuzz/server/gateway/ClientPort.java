@@ -106,6 +106,7 @@ public final class ClientPort implements AutoCloseable {
 
     /** Starts the search for new primaries without waiting for a timeout. Register it as the transport's disconnect listener. */
     public void onNodeDisconnected(String nodeId) {
+        endpoints.recordDisconnect(nodeId);
         drivers.forEach(driver -> driver.onNodeDisconnected(nodeId));
     }
 

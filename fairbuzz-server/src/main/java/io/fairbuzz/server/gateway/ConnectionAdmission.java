@@ -195,6 +195,11 @@ final class ConnectionAdmission {
         return nowMicros < congestedUntilMicros;
     }
 
+    /** Returns whether at most 1% of the slots are free. Departures keep freeing a few on a full node. */
+    boolean isNearlyFull() {
+        return freeSlotCount <= maxPlayerCount / 100;
+    }
+
     boolean isReserveInUse() {
         return freeSlotCount < 0;
     }

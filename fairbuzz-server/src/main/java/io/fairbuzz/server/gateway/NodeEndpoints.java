@@ -3,6 +3,8 @@ package io.fairbuzz.server.gateway;
 import io.fairbuzz.server.api.rooms.EndpointSelector;
 import io.fairbuzz.server.cluster.map.ClusterView;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where one node sends its connected players. Called on every event loop: thread-safe, and never blocks. */
@@ -13,6 +15,10 @@ public final class NodeEndpoints {
      */
     private static final int MAX_UNROUTED_NODE_COUNT = 5;
 
+    /** The control group marks a node as down after 5 s, and may have to elect a leader first. */
+    private static final long SUSPICION_MICROS = 8_000_000;
+
+    private final Map<String, Long> suspectedUntilMicros = new ConcurrentHashMap<>();
     private final ClusterView cluster;
     private final EndpointSelector selector;
     private final String nodeId;
@@ -59,7 +65,18 @@ public final class NodeEndpoints {
     }
 
     List<String> listStandbyUrls(String roomId) {
-        return selector.selectStandbyEndpoints(roomId, nodeId);
+        return selector.selectStandbyEndpoints(roomId, nodeId, this::isSuspected);
+    }
+
+    /** Records that the link to {@code memberId} has failed. The map marks a failed node only seconds later. */
+    void recordDisconnect(String memberId) {
+        long nowMicros = GatewayEventLoop.getNowMicros();
+        suspectedUntilMicros.values().removeIf(untilMicros -> untilMicros <= nowMicros);
+        suspectedUntilMicros.put(memberId, nowMicros + SUSPICION_MICROS);
+    }
+
+    private boolean isSuspected(String memberId) {
+        return suspectedUntilMicros.getOrDefault(memberId, Long.MIN_VALUE) > GatewayEventLoop.getNowMicros();
     }
 
     /** Returns whether a standby of a main connection to {@code mainNodeId} should be on another node than this one. */

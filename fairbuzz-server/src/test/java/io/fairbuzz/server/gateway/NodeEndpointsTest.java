@@ -47,6 +47,20 @@ class NodeEndpointsTest {
     }
 
     @Test
+    void offersNoStandbyOnADisconnectedNodeThatTheMapStillListsAsLive() {
+        addMember("n1", SHARED_URL, "a");
+        addMember("n2", SHARED_URL, "b");
+        addMember("n3", SHARED_URL, "c");
+        addMember("n4", SHARED_URL, "b");
+        cluster.addShard(0, List.of("n1", "n2", "n3"));
+
+        endpoints.recordDisconnect("n3");
+
+        assertThat(Stream.generate(() -> endpoints.listStandbyUrls(ROOM_ID)).limit(50))
+                .containsOnly(List.of(endpoints.findUrl("n2"), endpoints.findUrl("n4")));
+    }
+
+    @Test
     void spreadsStandbysOverTheReplicasOnlyFromAReplica() {
         addMembers(20);
         cluster.addShard(0, List.of("n1", "n2", "n3"));

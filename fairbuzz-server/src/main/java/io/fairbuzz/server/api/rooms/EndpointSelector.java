@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,10 @@ public final class EndpointSelector {
      *
      * <p>A replica of the room's shard may be its next primary, so the players of one replica prefer the others. All other
      * players spread over the members, because the replicas could not hold the standbys of a large room.
+     *
+     * @param isSuspected whether a node, given its ID, may have failed although the map lists it as live. Such nodes are last
      */
-    public List<String> selectStandbyEndpoints(String roomId, String connectedNodeId) {
+    public List<String> selectStandbyEndpoints(String roomId, String connectedNodeId, Predicate<String> isSuspected) {
         Member connected = cluster.findMember(connectedNodeId);
         List<Member> members = cluster.getAvailableMembers();
         if (connected == null || members.isEmpty()) {
@@ -98,7 +101,8 @@ public final class EndpointSelector {
                         ? Stream.concat(replicas, sample.stream())
                         : Stream.concat(sample.stream(), replicas))
                 .filter(member -> member.isAvailable() && !member.nodeId().equals(connectedNodeId))
-                .sorted(Comparator.comparing((Member member) -> member.zone().equals(connected.zone()))
+                .sorted(Comparator.comparing((Member member) -> isSuspected.test(member.nodeId()))
+                        .thenComparing(member -> member.zone().equals(connected.zone()))
                         .thenComparing(member -> member.machine().equals(connected.machine())))
                 .map(memberEndpoints::getEndpoint)
                 .distinct()

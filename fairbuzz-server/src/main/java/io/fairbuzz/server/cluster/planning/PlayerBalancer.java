@@ -39,11 +39,16 @@ public final class PlayerBalancer {
     /** A node with under half the mean count of players has CPU time for more handshakes, and each relieves another node. */
     private static final int REFILL_PACE_FACTOR = 2;
 
+    /** The players of a failed node replace their standbys for about this many heartbeat intervals after it is marked as down. */
+    private static final int LOSS_INTERVAL_COUNT = 15;
+
     private final HeartbeatTable heartbeats;
+    private final Set<String> nodeIdsWithPlayers = new HashSet<>();
     private final Map<String, Long> busyUntilMillisByNode = new HashMap<>();
     private final Map<String, List<PlayerMove>> undeliveredMoves = new HashMap<>();
     private long nextCheckMillis;
     private long lastPlayerCount;
+    private long lossEndMillis = Long.MIN_VALUE;
 
     PlayerBalancer(HeartbeatTable heartbeats) {
         this.heartbeats = heartbeats;
@@ -66,8 +71,9 @@ public final class PlayerBalancer {
         undeliveredMoves.clear();
         boolean massJoin = playerCount > MAX_GROWTH_RATIO * lastPlayerCount
                 || playerCount - lastPlayerCount > (long) MAX_GROWTH_PER_NODE * reports.size();
+        boolean nodeLost = checkNodeLoss(map);
         if (playerCount >= MIN_PLAYER_COUNT && !massJoin) {
-            Set<String> busyNodeIds = findBusyNodeIds(reports.values(), playerCount);
+            Set<String> busyNodeIds = findBusyNodeIds(reports.values(), playerCount, nodeLost);
             int paceDivisor = isOverloaded(reports.values()) ? OVERLOADED_PACE_DIVISOR : 1;
             undeliveredMoves.putAll(PlayerMovePlan.planMoves(
                     map,
@@ -85,10 +91,35 @@ public final class PlayerBalancer {
                         * (undeliveredMoves.isEmpty() ? CHECK_INTERVAL_COUNT : MOVE_INTERVAL_COUNT);
     }
 
-    /** If half of the nodes are busy, the others are close to it, except those with few players, as after a restart. */
-    private Set<String> findBusyNodeIds(Collection<Heartbeat> reports, long playerCount) {
+    /** Returns whether a node with players has missed its heartbeat, or has recently been marked as down. */
+    private boolean checkNodeLoss(ClusterMap map) {
+        boolean heartbeatMissed = false;
+        for (String nodeId : List.copyOf(nodeIdsWithPlayers)) {
+            Member member = map.findMember(nodeId);
+            if (member != null && !member.live()) {
+                lossEndMillis = heartbeats.getNowMillis() + LOSS_INTERVAL_COUNT * heartbeats.getIntervalMillis();
+            } else if (member != null && heartbeats.findCurrentHeartbeat(nodeId) == null) {
+                heartbeatMissed = true;
+                continue;
+            }
+            nodeIdsWithPlayers.remove(nodeId);
+        }
+        for (Member member : map.availableMembers) {
+            Heartbeat heartbeat = heartbeats.findCurrentHeartbeat(member.nodeId());
+            if (heartbeat != null && heartbeat.playerCount() >= MIN_PLAYER_COUNT) {
+                nodeIdsWithPlayers.add(member.nodeId());
+            }
+        }
+        return heartbeatMissed || heartbeats.getNowMillis() < lossEndMillis;
+    }
+
+    /**
+     * If half of the nodes are busy, the others are close to it, except those with few players, as after a restart. The same
+     * holds if {@code nodeLost}, because standbys go ahead of moves.
+     */
+    private Set<String> findBusyNodeIds(Collection<Heartbeat> reports, long playerCount, boolean nodeLost) {
         Set<String> nodeIds = new HashSet<>(busyUntilMillisByNode.keySet());
-        if (2 * nodeIds.size() >= reports.size()) {
+        if (nodeLost || 2 * nodeIds.size() >= reports.size()) {
             reports.stream()
                     .filter(report -> !hasFewPlayers(report, reports.size(), playerCount))
                     .forEach(report -> nodeIds.add(report.member().nodeId()));

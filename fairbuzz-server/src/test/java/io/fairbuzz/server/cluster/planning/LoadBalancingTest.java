@@ -174,6 +174,22 @@ class LoadBalancingTest {
     }
 
     @Test
+    void movesNobodyWhileTheLostNodesPlayersReplaceTheirStandbys() {
+        fillNodes();
+        cluster.runSeconds(6);
+        cluster.runningNodes.remove(getLeader(1));
+        cluster.runSeconds(2);
+
+        cluster.getConnections(getLeader(4)).replaceAll((_, _) -> SHARE * 3 / 4);
+        cluster.addPlayers(getLeader(5), 4, SHARE / 4);
+        cluster.runSeconds(16);
+        assertThat(cluster.movedPlayerCount).isZero();
+
+        cluster.runSeconds(ROUND_SECONDS);
+        assertThat(cluster.movedPlayerCount).isPositive();
+    }
+
+    @Test
     void refillsHalfOfARestartedNodeWhileAllOthersDelayJoins() {
         cluster.map.shardIds.forEach(shard -> cluster.addPlayers(getLeader(Math.max(1, shard)), shard, SHARE));
         cluster.busyNodeIds = cluster.runningNodes.keySet().stream()
