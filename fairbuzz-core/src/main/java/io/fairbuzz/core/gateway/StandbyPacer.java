@@ -135,6 +135,7 @@ final class StandbyPacer {
     }
 
     private void setRate(double rate) {
-        permitsPerSecond = Math.clamp(rate, MIN_PERMITS_PER_SECOND, MAX_PERMITS_PER_SECOND);
+        double maxRate = nodeFullCondition.getAsBoolean() ? INITIAL_PERMITS_PER_SECOND : MAX_PERMITS_PER_SECOND;
+        permitsPerSecond = Math.clamp(rate, MIN_PERMITS_PER_SECOND, maxRate);
     }
 }

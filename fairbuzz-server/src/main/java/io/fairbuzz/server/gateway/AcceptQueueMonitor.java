@@ -63,7 +63,9 @@ final class AcceptQueueMonitor extends ChannelInboundHandlerAdapter {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         long nowMicros = GatewayEventLoop.getNowMicros();
-        backlog.recordTurn(acceptedCount >= BATCH_SIZE || hasPacedBacklog, nowMicros);
+        // A full handshake queue ends a batch early, which does not show that the backlog is empty.
+        boolean interrupted = !context.channel().config().isAutoRead() && !admission.isCongested(nowMicros);
+        backlog.recordTurn(acceptedCount >= BATCH_SIZE || hasPacedBacklog || interrupted, nowMicros);
         acceptedCount = 0;
         allocator.maxMessagesPerRead(backlog.isOverloaded(nowMicros) ? OVERLOAD_BATCH_SIZE : BATCH_SIZE);
         if (backlog.isOverloaded(nowMicros)) {

@@ -33,6 +33,9 @@ final class HandshakeQueue {
 
     private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    /** One in this many handshakes goes to the oldest connection, so that returning clients cannot starve hosts and monitors. */
+    static final int OLDEST_FIRST_INTERVAL = 8;
+
     private final SequencedSet<Gate> gatesByArrival = new LinkedHashSet<>();
 
     /**
@@ -48,24 +51,31 @@ final class HandshakeQueue {
     private final EventExecutor loop;
     private final Supplier<SslContext> tlsContext;
     private final Runnable onOverload;
+    private final Runnable onRefusal;
     private final AcceptThrottle acceptThrottle;
     private final Counter newCount;
     private final Counter returningCount;
     private final Counter abandonedCount;
     private final Counter refusedCount;
+    private long startCount;
     private boolean isSliceScheduled;
     private boolean isFull;
 
-    /** {@code onOverload} runs repeatedly while a connection has waited for {@link OverloadDetector#OVERLOAD_MICROS}. */
+    /**
+     * {@code onOverload} runs repeatedly while a connection has waited for {@link OverloadDetector#OVERLOAD_MICROS}, and
+     * {@code onRefusal} when one is closed after {@link #MAX_WAIT_NANOS}.
+     */
     HandshakeQueue(
             EventExecutor loop,
             Supplier<SslContext> tlsContext,
             Runnable onOverload,
+            Runnable onRefusal,
             AcceptThrottle acceptThrottle,
             MeterRegistry meterRegistry) {
         this.loop = loop;
         this.tlsContext = tlsContext;
         this.onOverload = onOverload;
+        this.onRefusal = onRefusal;
         this.acceptThrottle = acceptThrottle;
         this.newCount = createCounter("started_new", meterRegistry);
         this.returningCount = createCounter("started_returning", meterRegistry);
@@ -94,10 +104,13 @@ final class HandshakeQueue {
         }
         while (getLongestWaitNanos(startNanos) > MAX_WAIT_NANOS) {
             gatesByArrival.getFirst().refuseConnection();
+            onRefusal.run();
         }
         long durationNanos = 0;
         while (!gatesByPriority.isEmpty() && durationNanos < SLICE_NANOS) {
-            gatesByPriority.first().startHandshake();
+            (++startCount % OLDEST_FIRST_INTERVAL == 0 ? gatesByArrival : gatesByPriority)
+                    .getFirst()
+                    .startHandshake();
             durationNanos = loop.ticker().nanoTime() - startNanos;
         }
         scheduleSlice();

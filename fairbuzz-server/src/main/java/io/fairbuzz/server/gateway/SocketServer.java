@@ -81,6 +81,7 @@ final class SocketServer implements AutoCloseable {
                         new HandshakeQueue(
                                 loop,
                                 options.tlsContext(),
+                                loop::recordDelayedConnection,
                                 loop::recordRefusedConnection,
                                 acceptThrottle,
                                 options.meterRegistry()));

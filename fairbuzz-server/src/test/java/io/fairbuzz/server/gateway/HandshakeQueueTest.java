@@ -27,8 +27,14 @@ class HandshakeQueueTest {
     private final AcceptThrottle throttle = new AcceptThrottle();
     private final List<EmbeddedChannel> closedChannels = new ArrayList<>();
     private int overloadCount;
+    private int refusalCount;
     private final HandshakeQueue queue = new HandshakeQueue(
-            serverChannel.eventLoop(), TestTls::getServerContext, () -> overloadCount++, throttle, meters);
+            serverChannel.eventLoop(),
+            TestTls::getServerContext,
+            () -> overloadCount++,
+            () -> refusalCount++,
+            throttle,
+            meters);
 
     @BeforeEach
     void freezeTime() {
@@ -65,6 +71,19 @@ class HandshakeQueueTest {
         assertThat(Stream.of("abandoned", "refused", "started_new").map(this::getOutcomeCount))
                 .containsExactly(1L, 1L, 0L);
         assertThat(overloadCount).isEqualTo(1);
+        assertThat(refusalCount).isEqualTo(1);
+    }
+
+    @Test
+    void returningClientsCannotStarveANewOne() {
+        EmbeddedChannel monitor = connectNewClients(1).getFirst();
+        for (int index = 0; index < 100; index++) {
+            connectClient(createClientHello(PRE_SHARED_KEY, 8));
+        }
+
+        serverChannel.runPendingTasks();
+
+        assertThat(closedChannels.indexOf(monitor)).isEqualTo(HandshakeQueue.OLDEST_FIRST_INTERVAL - 1);
     }
 
     @Test
