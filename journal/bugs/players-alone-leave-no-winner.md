@@ -13,5 +13,20 @@ During an outage, `listAwaitedPlayers` and `progress` also stated the stopped ti
 
 **Tests.** `PresumedFaultTest`. The mixed cluster has only its regression case, because the fault is in how 0.4.0 reads the report.
 
-**Still open.** If the awaited player is lost within a second of the last of several clients, or is that last one, there is no winner. A stall of every proxy sends the same bytes, and there the brief forbids
-a ranking without the faster player. `KnownTimingIssuesTest` has that case.
+## The last clients, lost together
+
+That first fix left no winner if the awaited player was lost within a second of the last of several clients, or was that last one, or if the only clients of the replicas' nodes vanished.
+A stall of every proxy sends the same bytes, so one of the two cases must get the other's ruling.
+
+| Option | Verdict |
+|---|---|
+| Never rank | Five people in a pub get no winner, despite their receipts |
+| Always rank at the time limit | An outage of a whole cluster would name thousands of doubtful winners |
+| **Rank if at most 7 players were cut off, and no node saw a mass loss** | Chosen. It is the threshold that already separates a party from a fault |
+
+This replaces the first row's rule and its pings. That rule had also named a winner after a stall of everybody, if the awaited player had been lost a second earlier: 3 of 2,500 seeds with only stalls, partitions and resets.
+
+**Cost.** If every proxy stalls the only 2 to 7 clients for over a minute, a slower player can now be named, where there was no winner. That ruling is `unconfirmed`, its winner is never verified, and the faster player is a late winner.
+The regression case `time_limit_ruling_names_slower_winner` forbids that with two players, and is replaced by `LastClientsTest`. The simulation counts such an outage as link delay, under the same conditions: 12 rulings in those 2,500 seeds.
+
+**Still open.** Eight or more players who lose the network together, alone on their shard, get no winner. `KnownTimingIssuesTest` has that case.

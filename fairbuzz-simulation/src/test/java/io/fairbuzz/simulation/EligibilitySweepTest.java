@@ -42,6 +42,9 @@ class EligibilitySweepTest {
     /** A page that is reloaded later has been sent the prompt, so its time includes the reload. */
     private static final List<Integer> STARTS_BEFORE_THE_PROMPT = List.of(-6000, -3000, -2000, -1000, -600);
 
+    /** The main connection's stall begins with the opening. */
+    private static final List<Integer> STARTS_AROUND_THE_HEDGE = List.of(0, 100, 200, 280, 320, 400, 500, 1200, 1700);
+
     private static final List<Integer> FEW_STARTS = List.of(-2000, 0, 160);
 
     private enum Mode {
@@ -68,6 +71,7 @@ class EligibilitySweepTest {
         NEW_SESSION(ALL_LINKS, STARTS_BEFORE_THE_PROMPT, 3, 12),
         NETWORK_CHANGE(ALL_LINKS, ALL_STARTS, 3, 12),
         STALL_OF_MAIN(ALL_LINKS, ALL_STARTS, 3, 12),
+        STALL_OF_MAIN_AND_OUTAGE(STEADY_LINKS, STARTS_AROUND_THE_HEDGE, 3, 12),
         KILL_AND_OUTAGE(STEADY_LINKS, ALL_STARTS, 12),
         STALL_OF_HALF(ALL_LINKS, FEW_STARTS, 24),
         RESET_OF_HALF(ALL_LINKS, FEW_STARTS, 24),
@@ -98,6 +102,9 @@ class EligibilitySweepTest {
                 run.enableBuzzerMode();
             }
             run.setRoundTrip(link.beforeMillis());
+            if (event == Event.STALL_OF_MAIN_AND_OUTAGE) {
+                run.scheduleAt(0, () -> run.stallConnections(0, false, PROXY_FAULT_MILLIS));
+            }
             run.scheduleAt(startMillis, () -> {
                 run.setRoundTrip(link.afterMillis());
                 injectEvent(run);
@@ -108,7 +115,7 @@ class EligibilitySweepTest {
             SimulatedPlayer fastest = run.players.getFirst();
             switch (event) {
                 case HANDOFF -> {}
-                case OUTAGE -> run.stallLink(OUTAGE_MILLIS);
+                case OUTAGE, STALL_OF_MAIN_AND_OUTAGE -> run.stallLink(OUTAGE_MILLIS);
                 case RESET -> run.resetConnections(1);
                 case RESET_AND_OUTAGE -> {
                     run.stallLink(OUTAGE_MILLIS);

@@ -130,6 +130,11 @@ class MutationTest {
                 "return outageMicros +",
                 "$0 0 *",
                 WaitScenario.OUTAGE_OF_A_SLOW_LINK_AT_THE_HEDGE),
+        COUNT_THE_HEDGE_DELAY_AGAINST_A_STANDBY(
+                "gateway/LivenessReporter.java",
+                "measureSilence(prober.clock.getProbedAt()",
+                "$0 - (prober.isStandby() ? getHedgeDelayMicros() : 0)",
+                WaitScenario.OUTAGE_OF_A_FAST_LINK_AT_THE_HEDGE),
         NEVER_PROMPT_A_STANDBY(
                 "primary/room/Hedger.java",
                 "subscribeStandby.accept(player, attachment);",

@@ -35,6 +35,10 @@ enum WaitScenario {
         run.scheduleAt(0, () -> run.stallConnections(0, false, 20_000));
         run.scheduleAt(1300, () -> run.stallLink(2700));
     }),
+    OUTAGE_OF_A_FAST_LINK_AT_THE_HEDGE(Setup.STANDBY, Expectation.WIN, run -> {
+        run.scheduleAt(0, () -> run.stallConnections(0, false, 20_000));
+        run.scheduleAt(280, () -> run.stallLink(2800));
+    }),
     OUTAGE_ACROSS_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> run.scheduleAt(-1950, () -> run.stallLink(2700))),
     TIMEOUT_JUST_BEFORE_THE_OPENING(Setup.STANDBY, Expectation.WIN, run -> {
         run.excludeOtherPlayers();

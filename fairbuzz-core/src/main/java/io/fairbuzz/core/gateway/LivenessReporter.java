@@ -120,13 +120,8 @@ final class LivenessReporter {
 
     /** A link is awaited for an outage of {@code max_link_delay_ms}, from its first unanswered probe. */
     private long computeRemainingMicros(RoomSettings settings, boolean compared) {
-        // An idle standby is first probed after the hedge delay. Counting that on fast links keeps the usual wait at
-        // one timeout.
-        boolean fast = getHedgeDelayMicros() == prober.getQueueDelayMicros() + Timeouts.HEDGE_DELAY_MICROS;
-        long since = Math.min(
-                prober.clock.getProbedAt(),
-                prober.isStandby() && fast ? probedAt - getHedgeDelayMicros() : Timeouts.NEVER);
-        return prober.getMaxSilenceMicros(settings.maxLinkDelayMicros()) - prober.clock.measureSilence(since, compared);
+        return prober.getMaxSilenceMicros(settings.maxLinkDelayMicros())
+                - prober.clock.measureSilence(prober.clock.getProbedAt(), compared);
     }
 
     private long getHedgeDelayMicros() {

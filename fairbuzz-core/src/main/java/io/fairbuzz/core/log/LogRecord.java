@@ -75,6 +75,19 @@ public sealed interface LogRecord extends Encodable {
         }
     }
 
+    /** Sets {@link Seat#lostToFault}. */
+    record MarkFaultLoss(String roomId, String playerId, boolean lost) implements LogRecord {
+        @Override
+        public int getProtocolVersion() {
+            return NodeProtocol.VERSION_6;
+        }
+
+        @Override
+        public void write(BinaryWriter writer) {
+            writer.writeByte(241).writeString(roomId).writeString(playerId).writeBoolean(lost);
+        }
+    }
+
     /** Sets {@link ShardState#haveClientsDeparted}. */
     record MarkDeparture(boolean departed) implements LogRecord {
         @Override
@@ -741,6 +754,7 @@ public sealed interface LogRecord extends Encodable {
             case 12 -> Ruling.read(reader, 2);
             case 85 -> Ruling.read(reader, Ranking.INCOMPLETE_FORMAT);
             case 86 -> new MarkSessionEnd(reader.readString(), reader.readString(), reader.readBoolean());
+            case 241 -> new MarkFaultLoss(reader.readString(), reader.readString(), reader.readBoolean());
             case 87 -> new MarkDeparture(reader.readBoolean());
             case 13 -> new MarkClock(reader.readLong(), reader.readLong());
             case 14 -> new MarkServedTime(reader.readString(), reader.readInt(), reader.readLong());

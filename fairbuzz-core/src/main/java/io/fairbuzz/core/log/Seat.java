@@ -12,6 +12,7 @@ import java.util.stream.Stream;
  * @param firstQuestion the first question that opens after the seat was taken
  * @param replacedSessions the most recent earlier sessions, which may not take the seat back
  * @param sessionEnded whether the client has closed the last connection itself, as far as the primary could tell
+ * @param lostToFault whether the player was lost together with others, and a fault may still keep them from joining
  */
 public record Seat(
         String playerId,
@@ -20,11 +21,13 @@ public record Seat(
         List<Long> replacedSessions,
         boolean away,
         boolean hedged,
-        boolean sessionEnded)
+        boolean sessionEnded,
+        boolean lostToFault)
         implements Encodable {
     private static final int MAX_REPLACED_SESSIONS = 8;
     private static final int HEDGED_BIT = 1;
     private static final int SESSION_ENDED_BIT = 2;
+    private static final int LOST_TO_FAULT_BIT = 4;
 
     /** Returns the hashes of the current and the replaced sessions, newest first. */
     public List<Long> listSessions() {
@@ -37,15 +40,20 @@ public record Seat(
         }
         List<Long> replaced =
                 listSessions().stream().limit(MAX_REPLACED_SESSIONS).toList();
-        return new Seat(playerId, firstQuestion, newSessionHash, replaced, away, hedged, sessionEnded);
+        return new Seat(playerId, firstQuestion, newSessionHash, replaced, away, hedged, sessionEnded, lostToFault);
     }
 
     Seat withPresence(boolean newAway, boolean newHedged) {
-        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, newAway, newHedged, sessionEnded);
+        return new Seat(
+                playerId, firstQuestion, sessionHash, replacedSessions, newAway, newHedged, sessionEnded, lostToFault);
     }
 
     Seat withSessionEnded(boolean ended) {
-        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, away, hedged, ended);
+        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, away, hedged, ended, lostToFault);
+    }
+
+    Seat withLostToFault(boolean lost) {
+        return new Seat(playerId, firstQuestion, sessionHash, replacedSessions, away, hedged, sessionEnded, lost);
     }
 
     static Seat read(BinaryReader reader) {
@@ -62,7 +70,8 @@ public record Seat(
                 replacedSessions,
                 away,
                 (flags & HEDGED_BIT) != 0,
-                (flags & SESSION_ENDED_BIT) != 0);
+                (flags & SESSION_ENDED_BIT) != 0,
+                (flags & LOST_TO_FAULT_BIT) != 0);
     }
 
     @Override
@@ -72,6 +81,9 @@ public record Seat(
                 .writeNumber(sessionHash)
                 .writeNumber(replacedSessions.size());
         replacedSessions.forEach(writer::writeNumber);
-        writer.writeBoolean(away).writeByte((hedged ? HEDGED_BIT : 0) | (sessionEnded ? SESSION_ENDED_BIT : 0));
+        writer.writeBoolean(away)
+                .writeByte((hedged ? HEDGED_BIT : 0)
+                        | (sessionEnded ? SESSION_ENDED_BIT : 0)
+                        | (lostToFault ? LOST_TO_FAULT_BIT : 0));
     }
 }

@@ -121,6 +121,10 @@ public final class ShardState {
                 updateRoom(
                         mark.roomId(),
                         room -> updateSeat(room, mark.playerId(), seat -> seat.withSessionEnded(mark.ended())));
+            case LogRecord.MarkFaultLoss mark ->
+                updateRoom(
+                        mark.roomId(),
+                        room -> updateSeat(room, mark.playerId(), seat -> seat.withLostToFault(mark.lost())));
             case LogRecord.MarkDeparture mark -> {
                 clientsDeparted = mark.departed();
                 yield true;
@@ -578,6 +582,7 @@ public final class ShardState {
                                 room.getLastQuestion() + 1,
                                 record.sessionHash(),
                                 List.of(),
+                                false,
                                 false,
                                 false,
                                 false)

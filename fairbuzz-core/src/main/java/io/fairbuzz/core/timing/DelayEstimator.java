@@ -50,7 +50,8 @@ public final class DelayEstimator {
 
     /** Returns the longer of the last two round trips without pauses, or that of a slow link without a sample. */
     public long getRecentRoundTripMicros() {
-        return baseMicros == Long.MAX_VALUE ? Timeouts.SLOW_LINK_MICROS : Math.max(lastMinMicros, previousMinMicros);
+        // These two are lower bounds, which can be less than any real round trip.
+        return Math.max(getBaseRoundTripMicros(), Math.max(lastMinMicros, previousMinMicros));
     }
 
     /** Returns the shortest round trip, or that of a slow link without a sample. */

@@ -26,6 +26,9 @@ public final class SilenceCensus {
     /** A stall that just suffices for an alarm is overlooked less than once in 100 times, and a larger one far less often. */
     private static final int STANDARD_DEVIATION_COUNT = 3;
 
+    /** Exceeds the longest census. */
+    private static final long RETENTION_MICROS = 20_000_000;
+
     /** {@code probedAt} is the sending of the first unanswered probe. */
     record Silence(String playerKey, long probedAt, boolean main) {}
 
@@ -37,6 +40,9 @@ public final class SilenceCensus {
 
     /** The number of main connections with a long silence, by {@link Silence#probedAt}, rounded down. */
     private final NavigableMap<Long, Integer> mainCountsByProbeTime = new TreeMap<>();
+
+    /** The same for those that a frame has ended. If a stall ends during the census, its connections resume one by one. */
+    private final NavigableMap<Long, Integer> recoveredCountsByProbeTime = new TreeMap<>();
 
     /** Returns how many of {@code count} players must fail together to raise an alarm. */
     public static int getAlarmThreshold(int count) {
@@ -53,6 +59,16 @@ public final class SilenceCensus {
         if (silence.main()) {
             addCount(mainCountsByPlayer, silence.playerKey(), count);
             addCount(mainCountsByProbeTime, ProbeCoverage.roundDown(silence.probedAt()), count);
+        }
+    }
+
+    /** Call if a frame ends {@code silence}. */
+    void addRecovery(Silence silence) {
+        if (silence.main()) {
+            addCount(recoveredCountsByProbeTime, ProbeCoverage.roundDown(silence.probedAt()), 1);
+            recoveredCountsByProbeTime
+                    .headMap(silence.probedAt() - RETENTION_MICROS)
+                    .clear();
         }
     }
 
@@ -81,18 +97,21 @@ public final class SilenceCensus {
             responsiveCount += snapshot.connectionCount();
             probedCount += snapshot.countProbedAfter(probedAt);
         }
-        int foundCount = Math.min(
-                mainCountsByPlayer.size(),
-                mainCountsByProbeTime.tailMap(since).values().stream()
-                        .mapToInt(Integer::intValue)
-                        .sum());
+        int ongoingCount = Math.min(mainCountsByPlayer.size(), sumCountsSince(mainCountsByProbeTime, since));
+        int foundCount = ongoingCount + sumCountsSince(recoveredCountsByProbeTime, since);
         // The connections that such a stall would have added to the older silences. Each is found with probability
         // share.
-        int stalledCount = getAlarmThreshold(mainCount) - (mainCountsByPlayer.size() - foundCount);
-        double share = (double) (probedCount + foundCount) / (responsiveCount + foundCount);
+        int stalledCount = getAlarmThreshold(mainCount) - (mainCountsByPlayer.size() - ongoingCount);
+        double share = (double) (probedCount + ongoingCount) / (responsiveCount + ongoingCount);
         double expectedCount = stalledCount * share;
         return probedCount == responsiveCount
                 || foundCount < expectedCount - STANDARD_DEVIATION_COUNT * Math.sqrt(expectedCount * (1 - share));
+    }
+
+    private static int sumCountsSince(NavigableMap<Long, Integer> countsByProbeTime, long since) {
+        return countsByProbeTime.tailMap(since).values().stream()
+                .mapToInt(Integer::intValue)
+                .sum();
     }
 
     static <K> void addCount(Map<K, Integer> counts, K key, int count) {

@@ -69,6 +69,11 @@ final class MassLoss {
         }
     }
 
+    /** Adds a player whom an earlier primary has lost to a fault. */
+    void inheritMember(PlayerWait<?> wait) {
+        missingMembers.add(wait);
+    }
+
     void recordReturn(PlayerWait<?> wait) {
         if (!missingMembers.isEmpty() && missingMembers.remove(wait)) {
             returnedMembers.add(wait);
@@ -91,7 +96,10 @@ final class MassLoss {
         int returnedCount = returnedMembers.size();
         int usualCount = (missingMembers.size() + returnedCount) / PLAYERS_PER_USUAL_DEPARTURE;
         if (!areJoinsBlocked(missingMembers.size(), usualCount, returnedCount)) {
-            missingMembers.forEach(member -> member.blockedAt = now);
+            for (PlayerWait<?> member : missingMembers) {
+                member.blockedAt = now;
+                member.timer.scheduleNoLaterThan(now);
+            }
             missingMembers.clear();
             if (lastMassLossAt < now - RETENTION_MICROS) {
                 returnedMembers.clear();
@@ -102,6 +110,11 @@ final class MassLoss {
     /** A saturated proxy admits some clients, so {@code joinCount} joins can show only of a few missing players that they have gone. */
     static boolean areJoinsBlocked(int missingCount, int usualCount, int joinCount) {
         return missingCount > Math.max(usualCount, Math.min(joinCount, MassLossDetector.MIN_PLAYER_COUNT - 1));
+    }
+
+    /** Returns whether a mass loss has followed {@code time}, or was in progress then. */
+    boolean wasReportedSince(long time) {
+        return lastMassLossAt >= time - MassLossDetector.getIntervalMicros(true);
     }
 
     boolean isMissing(PlayerWait<?> wait) {

@@ -35,8 +35,12 @@ public final class PlayerWait<C extends ConnectionState> {
     Cause cause = Cause.LOST;
     long startedAt;
     long timeoutMicros;
+    /** When the last timeout ended without a frame. */
+    long timedOutAt = Long.MIN_VALUE;
     /** The question whose deadline had passed before {@link #startedAt}, or 0. */
     int settledQuestion;
+    /** Whether a connection has ended without a close frame since the timeout began, and not for its silence. */
+    boolean reset;
     /** Whether the player was one of many whose connections were reset together. */
     boolean massReset;
     /** Whether a node has closed a connection since {@link #lostAt}, for a silence that was part of an alarm. */

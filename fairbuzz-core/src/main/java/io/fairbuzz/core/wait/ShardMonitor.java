@@ -1,5 +1,6 @@
 package io.fairbuzz.core.wait;
 
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.Liveness;
 import io.fairbuzz.core.stream.GatewayStatus;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /** Detects the faults that can keep a shard's disconnected players from joining: alarms, blocked joins and outages. */
 public final class ShardMonitor {
 
-    /** An outage does not explain the loss of a player if a client has completed a round trip this much later. */
-    static final long SEPARATE_LOSS_MICROS = Timeouts.SLOW_LINK_MICROS;
+    /** Includes the time in which the last primary could not commit. */
+    private static final long MAX_ELECTION_MICROS = 10_000_000;
 
     /** A load balancer's health checks exclude an unresponsive node within this time. */
     private static final long HEALTH_CHECK_MICROS = 20_000_000;
@@ -41,7 +42,8 @@ public final class ShardMonitor {
             @Nullable SilenceMonitor monitor,
             boolean acceptingPlayers,
             boolean hasAvailableReplica,
-            boolean peerUnresponsive) {}
+            boolean peerUnresponsive,
+            int protocolVersion) {}
 
     /** Stops for every disturbance that any player may have met. It delays no ruling; it only excuses the delay of an answer. */
     public final PathClock evidenceClock;
@@ -50,6 +52,8 @@ public final class ShardMonitor {
     final PathClock serviceClock;
     /** Also stops while the primary's node takes no joins, and during an outage. */
     final PathClock clock;
+    /** Also stops while the primary's node is slow to take joins. Unlike the stops of its parent, these have a cap. */
+    final PathClock joinClock;
     /** Also stops whenever no client traffic arrives. */
     final PathClock clientTrafficClock;
 
@@ -84,6 +88,7 @@ public final class ShardMonitor {
 
     private int connectionCount;
     private int standbyJoinCount;
+    private int protocolVersion;
     long checkedAt;
     // The last round trip and the last loss of a client, on this node or any node with a connection of the shard.
     private long lastRoundTripAt;
@@ -98,10 +103,10 @@ public final class ShardMonitor {
     private long massResetReturnAt = Long.MIN_VALUE;
 
     private boolean inOutage;
+    /** The players whom the last outage has cut off. */
+    private int outagePlayerCount;
     /** The last time at which {@link #inOutage} was true, unless the primary's node has delayed joins since. */
     long lastOutageAt = Long.MIN_VALUE;
-    /** The player whose {@link PlayerWait#lostAt} was set last. */
-    private @Nullable PlayerWait<?> latestLoss;
     /** When {@link #peerUnresponsiveAt} last began to advance. */
     private long peerUnresponsiveSince = Long.MIN_VALUE;
     /** When several players last owed a replica's node a reply. */
@@ -121,7 +126,8 @@ public final class ShardMonitor {
         this.announcedTimeouts = announcedTimeouts;
         this.serviceClock = serviceClock;
         this.clock = new PathClock(serviceClock);
-        this.clientTrafficClock = new PathClock(clock);
+        this.joinClock = new PathClock(clock);
+        this.clientTrafficClock = new PathClock(joinClock);
         this.evidenceClock = new PathClock(serviceClock);
         this.confirmation = new PathConfirmation(clock, now);
         this.followsDeparture = followsDeparture;
@@ -149,16 +155,9 @@ public final class ShardMonitor {
         }
     }
 
-    /** Returns whether clients are to be pinged, because a timeout is about to end, or to tell a player's loss from a later outage. */
+    /** Returns whether clients are to be pinged, because a timeout is about to end. */
     public boolean needsPings(long now) {
-        if (latestLoss == null || latestLoss.lostAt == Timeouts.NEVER) {
-            return confirmation.needsPings(now);
-        }
-        long separatedAt = latestLoss.lostAt + SEPARATE_LOSS_MICROS;
-        return confirmation.needsPings(now)
-                || (lastRoundTripAt <= separatedAt
-                        && now > separatedAt
-                        && now < separatedAt + Timeouts.SLOW_LINK_MICROS);
+        return confirmation.needsPings(now);
     }
 
     /** Returns whether players are present and have no connection, without any sign of an outage. */
@@ -182,6 +181,7 @@ public final class ShardMonitor {
     /** Records the time since the last call on the clocks. {@code streams} omits the stalled ones. */
     public void checkEndpoints(List<StreamStatus> streams, LocalStatus node, long now) {
         SilenceMonitor local = node.monitor();
+        protocolVersion = node.protocolVersion();
         // A draining node hands over only between questions, so it must not stop their waits while others take its
         // joins. A connection limit is no fault, and can last for a whole event.
         boolean replaced = local != null && local.isDraining() && node.hasAvailableReplica();
@@ -191,7 +191,11 @@ public final class ShardMonitor {
         boolean acceptingJoins = node.acceptingPlayers()
                 && (local == null || local.isAcceptingJoins(now) || replaced || redirectingJoins);
         if (!acceptingJoins) {
-            clock.recordDisturbance(checkedAt, now);
+            if (node.acceptingPlayers() && local != null && local.isAdmittingJoins(now)) {
+                joinClock.recordDelay(checkedAt, now);
+            } else {
+                clock.recordDisturbance(checkedAt, now);
+            }
             evidenceClock.recordDisturbance(checkedAt, now);
         }
         boolean hasClientTraffic = false;
@@ -221,9 +225,12 @@ public final class ShardMonitor {
         // no join.
         boolean localAlarm = local != null && local.getTrafficState().isAlarm();
         joinAlarmAt = localAlarm || (alarmAt == now && !replicaWorking) ? now : joinAlarmAt;
-        checkReplicas(replicaHasTraffic, now);
-        inOutage = checkOutage(hasClientTraffic, nodeHasTraffic, now) && !nodeHasTraffic && acceptingJoins;
-
+        boolean replicasStalled = checkReplicas(replicaHasTraffic, now);
+        boolean allStalled = checkOutage(hasClientTraffic, nodeHasTraffic, now) && !nodeHasTraffic;
+        inOutage = (allStalled || replicasStalled) && acceptingJoins;
+        if (inOutage) {
+            outagePlayerCount = allStalled ? presentPlayerCount : disconnectedPlayers.size();
+        }
         lastOutageAt = inOutage ? now : acceptingJoins ? lastOutageAt : Long.MIN_VALUE;
         checkJoins(node.peerUnresponsive(), now);
         massLoss.checkReturns(now);
@@ -243,7 +250,6 @@ public final class ShardMonitor {
         if (wait.lostAt == Timeouts.NEVER) {
             wait.lostAt = now;
             wait.closedInAlarm = false;
-            latestLoss = wait;
         }
     }
 
@@ -261,6 +267,24 @@ public final class ShardMonitor {
         return wait.lostAt != Timeouts.NEVER
                 && (wait.closedInAlarm
                         || (wait.massReset && massResetReturnAt < wait.lostAt - Timeouts.MASS_DISCONNECT_MICROS));
+    }
+
+    /**
+     * Returns whether a mass loss may have hit the player unnoticed. No primary learns whom one has hit during an election. Protocol
+     * version 5 has no report of one; nor has version 4, but there a wait that is cut short would leave no winner.
+     */
+    boolean mayBeInUnreportedMassLoss(PlayerWait<?> wait) {
+        return wait.lostAt != Timeouts.NEVER
+                && switch (wait.cause) {
+                    case CLOSED -> false;
+                    case LOST -> wait.reset && protocolVersion == NodeProtocol.VERSION_5;
+                    case NODE_FAULT -> massLoss.wasReportedSince(wait.lostAt - MAX_ELECTION_MICROS);
+                };
+    }
+
+    /** Returns whether the last outage has hit more players than one party, or a node has reported a mass loss that may include one lost at {@code time}. */
+    boolean hadMassLossSince(long time) {
+        return outagePlayerCount >= MassLossDetector.MIN_PLAYER_COUNT || massLoss.wasReportedSince(time);
     }
 
     void recordDetach(ConnectionState connection) {
@@ -390,17 +414,19 @@ public final class ShardMonitor {
         return trafficState == TrafficState.NORMAL || trafficState == TrafficState.PARTIAL;
     }
 
-    /** A welcome may name no other endpoint than the replicas, so their stall is an outage even if another node hears clients. */
-    private void checkReplicas(boolean hasTraffic, long now) {
+    /** A welcome may name no other endpoint than the replicas, so their stall is an outage even if another node hears clients. Returns whether there is one. */
+    private boolean checkReplicas(boolean hasTraffic, long now) {
         if (hasTraffic) {
             replicasStalledAt = Long.MIN_VALUE;
         } else if (replicaSilentAt > now - Timeouts.SLOW_LINK_MICROS
                 && lastLostPlayerAt > now - 2 * Timeouts.RECONNECT_ALLOWANCE_MICROS) {
             replicasStalledAt = now;
         }
-        if (replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS && !disconnectedPlayers.isEmpty()) {
+        boolean stalled = replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS && !disconnectedPlayers.isEmpty();
+        if (stalled) {
             clock.recordDisturbance(checkedAt, now);
         }
+        return stalled;
     }
 
     /** Returns whether there is one. */

@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  * CLOSED      ended by the page                     7.3 s; from 4.6 s, by its round trips, if the session ended without an unload
  * LOST        reset, or closed without that verdict 8.2 s; 16.4 s in a mass reset; longer while a {@link MassLoss} lasts
  * NODE_FAULT  ended with their gateway or primary   8.2 s, or longer while joins look blocked; 4.6 s if the standby's probe times out
- * away        none of the above                     not at all; for the first 1.1 s of a question within 8.2 s of a silence
+ * away        none of the above                     not at all; for the first 1.1 s of a question within 8.2 s of a timeout
  * </pre>
  *
  * <p>A large gateway extends its clients' timeouts. While one does, NODE_FAULT lasts at least 10.2 s.
@@ -60,11 +60,13 @@ public final class WaitPolicy {
     }
 
     /**
-     * Returns whether the probes have timed out so shortly before {@code openedAt} that the client may be about to notice
-     * the silence and dial. If it joins within {@link #getReturnMicros} of the opening, its link has delayed the question little.
+     * Returns whether the player has timed out so shortly before {@code openedAt} that the client may be about to notice a
+     * silence and dial, or to join from a page that was reloaded while it dialed. If it joins within {@link #getReturnMicros} of
+     * the opening, its link has delayed the question little.
      */
     public boolean mayReturn(PlayerWait<?> wait, long openedAt) {
-        return wait.silentAt > openedAt - reconnectMicros && isUnreachable(wait);
+        return (wait.silentAt > openedAt - reconnectMicros && isUnreachable(wait))
+                || (wait.timedOutAt > openedAt - reconnectMicros && wait.reset && wait.isAway());
     }
 
     public long getReturnMicros() {
@@ -94,12 +96,16 @@ public final class WaitPolicy {
         return wait.hasSessionEnded() || wait.isAway() || (wait.crashed && wait.connections.isEmpty());
     }
 
-    /** Returns whether the shard has had an outage that began too late to explain the player's loss, so that they may have gone. */
-    public boolean wasLostBeforeOutage(PlayerWait<?> wait) {
+    /** Returns whether the player was lost together with others, and the fault that may have caused that is still presumed. */
+    public boolean isLostToFault(PlayerWait<?> wait) {
+        return wait.running && (monitor.massLoss.isMissing(wait) || monitor.isLostToAlarm(wait));
+    }
+
+    /** Returns whether an outage has stopped the player's timeout, and has hit so few that their departure would explain it. */
+    public boolean mayHaveDeparted(PlayerWait<?> wait) {
         return wait.cause != Cause.NODE_FAULT
                 && monitor.lastOutageAt > wait.lostAt
-                && monitor.clock.getElapsedMicros(wait.lostAt, monitor.lastOutageAt)
-                        > ShardMonitor.SEPARATE_LOSS_MICROS;
+                && !monitor.hadMassLossSince(wait.lostAt);
     }
 
     /** Adds a spectator's connection, for which no rule applies. */
@@ -180,6 +186,7 @@ public final class WaitPolicy {
                 now);
         wait.settledQuestion = settledQuestion;
         wait.rejoinExpected |= !timedOut;
+        wait.reset |= closeCause == CloseCause.RESET;
         wait.closedInAlarm |= closeCause == CloseCause.TIMEOUT && !timedOut && connection.endedInAlarm;
         wait.crashed = wait.cause == Cause.LOST
                 && closeCause == CloseCause.RESET
@@ -194,11 +201,14 @@ public final class WaitPolicy {
     }
 
     /** Starts the timeout of a seat whose connections an earlier primary had. */
-    public void inheritSeat(PlayerWait<?> wait, boolean sessionEnded, long now) {
+    public void inheritSeat(PlayerWait<?> wait, boolean sessionEnded, boolean lostToFault, long now) {
         startTimeout(wait, sessionEnded ? Cause.CLOSED : Cause.NODE_FAULT, reconnectMicros, now);
         wait.rejoinExpected = true;
         if (!sessionEnded) {
             monitor.recordInheritedSeat(now);
+        }
+        if (lostToFault) {
+            monitor.massLoss.inheritMember(wait);
         }
     }
 
@@ -270,6 +280,7 @@ public final class WaitPolicy {
             recordPresumedFault(wait);
             delayMicros = computeCheckDelay(wait, computeReconnectMicros(wait, maxPresumedMicros, now), now);
             wait.running = delayMicros > 0;
+            wait.timedOutAt = wait.running ? wait.timedOutAt : now;
         }
         if (!wait.running && wait.lostAt != Timeouts.NEVER) {
             monitor.massLoss.removePlayer(wait);
@@ -365,6 +376,7 @@ public final class WaitPolicy {
         long runningMicros =
                 wait.running ? wait.timeoutMicros - monitor.clock.getElapsedMicros(wait.startedAt, now) : 0;
         wait.rejoinExpected &= wait.running;
+        wait.reset &= wait.running && cause != Cause.CLOSED;
         wait.massReset &= wait.running && cause != Cause.CLOSED;
         wait.crashed = false;
         monitor.recordPlayerLoss(wait, now);
@@ -395,7 +407,9 @@ public final class WaitPolicy {
     private long confirmEnd(PlayerWait<?> wait, long remainingMicros, long now) {
         long delayMicros = monitor.confirmation.checkWait(remainingMicros, now);
         wait.cutShort |= delayMicros == 0
-                && (monitor.isLostToAlarm(wait) || !monitor.confirmation.isConfirmed(remainingMicros, now));
+                && (monitor.isLostToAlarm(wait)
+                        || monitor.mayBeInUnreportedMassLoss(wait)
+                        || !monitor.confirmation.isConfirmed(remainingMicros, now));
         return delayMicros;
     }
 
@@ -403,6 +417,7 @@ public final class WaitPolicy {
     private long computeReconnectMicros(PlayerWait<?> wait, long maxPresumedMicros, long now) {
         long rejoinMicros = Timeouts.REJOIN_MICROS + extensionMicros;
         long elapsedMicros = monitor.clock.getElapsedMicros(wait.startedAt, now);
+        long undelayedMicros = monitor.joinClock.getElapsedMicros(wait.startedAt, now);
         boolean closed = wait.cause == Cause.CLOSED;
         boolean nodeFault = wait.cause == Cause.NODE_FAULT;
         long minMicros = nodeFault && monitor.announcedTimeouts.areExtended(now) ? computeExtendedMicros(now) : 0;
@@ -410,20 +425,22 @@ public final class WaitPolicy {
             // The client of a frozen node sees no reset, and must first notice the silence.
             boolean frozen = monitor.peerUnresponsiveAt >= wait.startedAt;
             long frozenMicros = reconnectMicros + monitor.announcedTimeouts.pingExtensionMicros.getValue(now);
-            return Math.max(frozen ? frozenMicros : rejoinMicros, minMicros) - elapsedMicros;
+            long probedMicros = Math.max(frozen ? frozenMicros : rejoinMicros, minMicros);
+            return limitPresumption(
+                    wait, probedMicros - elapsedMicros, probedMicros - undelayedMicros, maxPresumedMicros);
         }
         long timeoutMicros = Math.max(wait.massReset ? 2 * reconnectMicros : wait.timeoutMicros, minMicros);
         if (closed && monitor.mayProxyUseUnresponsivePeer(wait.startedAt)) {
             timeoutMicros += reconnectMicros; // A proxy may pass the new page's first attempt to that node.
         }
-        long presumedMicros = timeoutMicros - elapsedMicros;
+        long presumedMicros = timeoutMicros - undelayedMicros;
         if (isOutagePresumable(wait)) {
             presumedMicros = timeoutMicros - monitor.clientTrafficClock.getElapsedMicros(wait.startedAt, now);
         }
         if (wait.blockedAt > wait.startedAt) {
             // An attempt that the fault has held is still in its backoff.
             presumedMicros =
-                    Math.max(presumedMicros, reconnectMicros - monitor.clock.getElapsedMicros(wait.blockedAt, now));
+                    Math.max(presumedMicros, reconnectMicros - monitor.joinClock.getElapsedMicros(wait.blockedAt, now));
         }
         return limitPresumption(wait, timeoutMicros - elapsedMicros, presumedMicros, maxPresumedMicros);
     }

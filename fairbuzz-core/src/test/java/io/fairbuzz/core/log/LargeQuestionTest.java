@@ -41,7 +41,7 @@ class LargeQuestionTest {
         List<Seat> seats = IntStream.range(1024, 2048)
                 .mapToObj(
                         bits -> Integer.toBinaryString(bits).replace("0", "Aa").replace("1", "BB"))
-                .map(playerId -> new Seat(playerId, 1, 0, List.of(), false, false, false))
+                .map(playerId -> new Seat(playerId, 1, 0, List.of(), false, false, false, false))
                 .toList();
         var slots = new PlayerSlots(seats.subList(0, 1023));
         IntStream.range(0, 1023).forEach(slots::addSeat);

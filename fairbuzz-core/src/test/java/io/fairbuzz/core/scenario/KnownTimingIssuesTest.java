@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
@@ -99,24 +100,16 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNull());
     }
 
-    /** The server observes the same as after the crash of a proxy. */
+    /** The server observes the same as in the stall of every proxy, and too many are lost for one party. */
     @Test
-    void questionHasAWinnerAfterEveryClientOfTheShardExitsWithoutACloseFrame() {
+    void questionHasAWinnerAfterEightPlayersLoseTheNetworkTogether() {
+        List<TestConnection> neighbors = IntStream.range(0, 6)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "neighbor" + index))
+                .toList();
         TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onClosed(false);
-        slower.session.onClosed(false);
-        shard.advanceMillis(64_000);
-
-        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
-        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
-    }
-
-    /** The server observes the same as after the stop of a proxy. */
-    @Test
-    void questionHasAWinnerAfterEveryPageOfTheShardClosesAtOnce() {
-        TestConnection slower = openQuestionWithSlowerAnswer();
-        player.session.onGoingAway();
-        slower.session.onGoingAway();
+        neighbors.forEach(neighbor -> neighbor.silent = true);
+        player.silent = true;
+        slower.silent = true;
         shard.advanceMillis(64_000);
 
         String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();

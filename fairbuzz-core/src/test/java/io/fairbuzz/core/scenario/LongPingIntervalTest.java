@@ -51,10 +51,27 @@ class LongPingIntervalTest {
         assertThat(countClosedMains()).isZero();
     }
 
+    /** The stall ends after the first connections' timeout, and before enough have been pinged for an alarm. */
+    @Test
+    void smallStallThatEndsDuringTheCensusClosesNoConnection() {
+        stallPlayers(45);
+        shard.advanceMillis(3600);
+        // Every eighth one has yet to resume.
+        for (int index = 45; index < PLAYER_COUNT; index += 45) {
+            if (index % (8 * 45) != 0) {
+                mains.get(index).silent = false;
+                mains.get(index).session.onPong(Integer.MAX_VALUE, shard.now, shard.now);
+            }
+        }
+        shard.advanceMillis(500);
+
+        assertThat(countClosedMains()).isZero();
+    }
+
     @Test
     void departuresOfHalfAPercentRaiseNoAlarm() {
         stallPlayers(200);
-        shard.advanceMillis(12_000);
+        shard.advanceMillis(12_300);
 
         assertThat(shard.gatewayB.silenceMonitor.getAlarmMicros()).isZero();
         assertThat(countClosedMains()).isEqualTo(PLAYER_COUNT / 200);

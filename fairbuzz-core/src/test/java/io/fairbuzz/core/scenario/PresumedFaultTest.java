@@ -24,7 +24,7 @@ class PresumedFaultTest {
 
     /** Spectators stand for the players of other shards, of whom this one knows nothing. */
     @ParameterizedTest
-    @CsvSource({"6, 6, 8500, PLAYERS_AWAY", "7, 6, 43600, UNCONFIRMED", "7, 5, 8500, PLAYERS_AWAY"})
+    @CsvSource({"6, 6, 8500, PLAYERS_AWAY", "7, 6, 43600, UNCONFIRMED", "7, 5, 8500, UNCONFIRMED"})
     void nodeReportsAMassLossOfWhichTheShardHasOnePlayer(
             int otherCount, int protocolVersion, int maxMillis, Reason expected) {
         shard.protocolVersion = protocolVersion;
@@ -284,17 +284,94 @@ class PresumedFaultTest {
         assertRulingAfter(5000, 6000, Reason.UNCONFIRMED);
     }
 
-    /** Known issue: only the primary's memory holds the members of a mass loss. */
     @Test
-    void massLossOutlastsAFailover() {
-        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, 10);
+    void pageThatIsReloadedDuringAReconnectGetsAQuestionThatOpensJustBeforeItsJoin() {
+        shard.advanceMillis(5000);
+        missing.session.onClosed(false);
+        shard.advanceMillis(4000);
+        openQuestionAndAnswer();
+        shard.advanceMillis(500);
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayA, "missing", "session-2");
+        shard.advanceMillis(200);
+
+        assertThat(shard.getJudgedRuling(1)).isNull();
+        reloaded.sendAnswer(200);
+        shard.advanceMillis(100);
+        assertThat(getSummary().winner()).isEqualTo("missing");
+    }
+
+    /** The primary's node refuses no join, but is slow for {@code slowMillis} in each second. */
+    @ParameterizedTest
+    @CsvSource({"500, 15500, 18500, PLAYERS_AWAY", "1000, 43000, 44000, UNCONFIRMED"})
+    void slowJoinsExtendATimeoutUpToTheCap(int slowMillis, int minMillis, int maxMillis, Reason expected) {
         openQuestionAndAnswer();
         missing.session.onClosed(false);
-        spectators.forEach(spectator -> spectator.session.onClosed(false));
+        for (int offsetMillis = 0; offsetMillis < 70_000; offsetMillis += 1000) {
+            shard.runAfter(
+                    offsetMillis, () -> shard.gatewayB.silenceMonitor.recordJoinDelay(shard.now + slowMillis * 1010L));
+        }
+
+        assertRulingAfter(minMillis, maxMillis, expected);
+    }
+
+    /** One neighbor is too few for a mass loss, but enough for an alarm. */
+    @ParameterizedTest
+    @CsvSource({"10, false", "10, true", "0, false"})
+    void massLossOutlastsAFailover(int spectatorCount, boolean restarts) {
+        List<TestConnection> neighbors = spectatorCount > 0
+                ? shard.joinSpectators(shard.gatewayA, spectatorCount)
+                : List.of(shard.joinPlayer(shard.gatewayA, "neighbor"));
+        // With these, a new primary takes two missing players for usual departures.
+        List<TestConnection> bystanders = IntStream.range(0, 20)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayB, "bystander" + index))
+                .toList();
+        openQuestionAndAnswer();
+        bystanders.forEach(bystander -> bystander.session.onPass(1, shard.now, shard.now));
+        missing.session.onClosed(false);
+        neighbors.forEach(neighbor -> neighbor.session.onClosed(false));
         shard.advanceMillis(3000);
+        if (restarts) {
+            shard.restartFromSnapshot();
+        } else {
+            shard.failOver();
+        }
+
+        assertRulingAfter(36_000, 45_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void failoverAfterTheEndOfAMassLossPresumesNoFault() {
+        List<TestConnection> neighbors = IntStream.range(0, 10)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "neighbor" + index))
+                .toList();
+        openQuestionAndAnswer();
+        missing.session.onClosed(false);
+        neighbors.forEach(neighbor -> neighbor.session.onClosed(false));
+        shard.advanceMillis(1000);
+        IntStream.range(0, 10)
+                .forEach(index -> shard.joinPlayer(shard.gatewayA, "neighbor" + index)
+                        .session
+                        .onPass(1, shard.now, shard.now));
+        shard.advanceMillis(1000);
+        shard.failOver();
+
+        assertRulingAfter(8000, 10_000, Reason.UNCONFIRMED);
+    }
+
+    /** No primary sees which players it has hit. Known issue: they are awaited only for the usual timeout. */
+    @Test
+    void massLossDuringAnElectionLeavesTheWinnerUnverified() {
+        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, 10);
+        shard.joinSpectators(shard.gatewayA, 1); // Without a connection, the gateway would have no stream.
+        openQuestionAndAnswer();
+        shard.stopLeading();
+        missing.session.onClosed(false);
+        spectators.forEach(spectator -> spectator.session.onClosed(false));
+        shard.advanceMillis(300);
         shard.failOver();
         shard.advanceMillis(20_000);
 
+        assertWinOfOther(Reason.UNCONFIRMED);
         KnownTimingIssuesTest.expectFailure(
                 () -> assertThat(shard.getJudgedRuling(1)).isNull());
     }

@@ -83,7 +83,7 @@ class StandbyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1000, 3000, 3000", "700, 3000, 3000", "2000, 5000, 5000", "1500, 1500, 1650"})
+    @CsvSource({"1000, 3000, 3300", "700, 3000, 3300", "2000, 5000, 5300", "1500, 1500, 1800"})
     void playerWhoIsSilentOnBothConnectionsTimesOut(
             int minAllowanceMillis, int maxLinkDelayMillis, int expectedMillis) {
         createRoom(new RoomSettings(minAllowanceMillis * 1000L, maxLinkDelayMillis * 1000L));

@@ -38,8 +38,7 @@ class WallTimeLimitTest {
 
     @Test
     void limitNamesNoWinner() {
-        other.session.onClosed(false);
-        shard.advanceMillis(64_000);
+        loseEveryClient();
 
         var ruling = shard.getJudgedRuling(1);
         assertThat(ruling.header().summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
@@ -49,8 +48,7 @@ class WallTimeLimitTest {
 
     @Test
     void rulingAtTheLimitHasThePublishedDigest() {
-        other.session.onClosed(false);
-        shard.advanceMillis(64_000);
+        loseEveryClient();
 
         var summary = shard.getJudgedRuling(1).header().summary();
         ByteBuffer input = putString(ByteBuffer.allocate(200), "fairbuzz-ruling-2");
@@ -60,6 +58,13 @@ class WallTimeLimitTest {
         var expected = Sha256.createDigest();
         expected.update(input.flip());
         assertThat(summary.digest()).isEqualTo(HexFormat.of().formatHex(expected.digest()));
+    }
+
+    /** With the spectators, too many are lost for one party. */
+    private void loseEveryClient() {
+        shard.joinSpectators(shard.gatewayA, 7).forEach(spectator -> spectator.session.onClosed(false));
+        other.session.onClosed(false);
+        shard.advanceMillis(64_000);
     }
 
     private static ByteBuffer putString(ByteBuffer buffer, String text) {

@@ -194,7 +194,7 @@ final class RoundWait {
 
     private boolean mayAwaitedPlayersHaveGone() {
         return awaitedCount == 0
-                || streamAwaitedPlayers().allMatch(player -> roster.policy.wasLostBeforeOutage(player.wait));
+                || streamAwaitedPlayers().allMatch(player -> roster.policy.mayHaveDeparted(player.wait));
     }
 
     private Stream<Player> streamAwaitedPlayers() {

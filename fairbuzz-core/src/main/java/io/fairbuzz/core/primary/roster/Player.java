@@ -15,6 +15,7 @@ public final class Player {
     public long sessionHash;
     public boolean away;
     boolean sessionEnded;
+    boolean lostToFault;
     public boolean removed;
 
     /** Whether the seat is given up only after one reconnect allowance, because a proxy may have sent the leave. */

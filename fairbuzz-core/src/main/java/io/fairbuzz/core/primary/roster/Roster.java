@@ -133,10 +133,11 @@ public final class Roster {
         player.sessionOpenedAt = seatedLatest;
         player.away = seat.away();
         player.sessionEnded = seat.sessionEnded();
+        player.lostToFault = seat.lostToFault();
         players.put(player.id, player);
         if (!seat.away()) {
             monitor.addPresentPlayers(1);
-            policy.inheritSeat(player.wait, seat.sessionEnded(), now);
+            policy.inheritSeat(player.wait, seat.sessionEnded(), seat.lostToFault(), now);
         }
         refreshPresence(player, now);
         return player;
@@ -231,6 +232,7 @@ public final class Roster {
             pipeline.proposeRecord(new LogRecord.MarkPresence(roomId, player.id, player.away, false));
         }
         proposeSessionEnd(player);
+        proposeFaultLoss(player);
         presenceListener.accept(player);
         if (player.away
                 && !player.removed
@@ -251,6 +253,15 @@ public final class Roster {
         if (!player.away && player.sessionEnded != policy.hasDeparted(player.wait)) {
             player.sessionEnded = !player.sessionEnded;
             pipeline.proposeRecord(new LogRecord.MarkSessionEnd(roomId, player.id, player.sessionEnded));
+        }
+    }
+
+    /** Lets the next primary go on presuming the fault. */
+    private void proposeFaultLoss(Player player) {
+        if (player.lostToFault != policy.isLostToFault(player.wait)
+                && environment.getProtocolVersion() >= NodeProtocol.VERSION_6) {
+            player.lostToFault = !player.lostToFault;
+            pipeline.proposeRecord(new LogRecord.MarkFaultLoss(roomId, player.id, player.lostToFault));
         }
     }
 
