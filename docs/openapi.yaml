@@ -586,7 +586,7 @@ paths:
     post:
       operationId: releaseRulings
       summary: Publish the withheld rulings of many rooms
-      description: Releases nothing, and gets question_open, while one of the questions has no ruling. After 429 or 503, repeat the whole request.
+      description: Releases nothing, and gets question_open, while one of the questions has no ruling. The release of a bulk opening waits for its answer window. After 429 or 503, repeat the whole request.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/BulkReleaseRequest"}}}
@@ -1472,7 +1472,7 @@ components:
         predicted_delay_ms: {type: integer}
         unexplained_delay_ms: {type: integer}
         may_follow_reveal: {type: boolean, description: "Another room of the bulk opening may have revealed the correct choices first."}
-        prompt_delay_ms: {type: integer, description: "The longest possible time from the first prompt of the room, show or withholding bulk opening to the start of round_trip_us."}
+        prompt_delay_ms: {type: integer, description: "The longest possible time from the first prompt of the room, show or bulk opening to the start of round_trip_us."}
         allowance_ms: {type: integer}
         pause_ms: {type: integer}
         reconnected: {type: boolean}
@@ -1677,7 +1677,7 @@ components:
           enum: [after_window, immediately, on_release]
         other_rooms:
           description: >-
-            Some of the rooms in which another batch or an earlier attempt opens this question. This request does not open them.
+            Some rooms of each batch, including this one, or of an earlier attempt that opened this question. This request opens only `rooms`.
             An answer that may follow one of their rulings is no verified win, and prompt_delay_ms counts from their first prompt.
           type: array
           maxItems: 1000

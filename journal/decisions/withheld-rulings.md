@@ -52,7 +52,7 @@ earliest release of any room. That needs a common time without synchronized cloc
 3. The primary logs the time that remains at the proposal. A later primary adds it to the clock readings that precede every opening.
 
 Every delay makes the bound earlier. An unknown bound verifies nobody. A survey costs one commit in each shard. It is not part of any wait for a
-ruling, and an opening that withholds nothing skips it.
+ruling. From protocol version 6, an opening that withholds nothing has one too, for its head start.
 
 The bound is one window after the first prompt in any room, so the logged time also says how late this room opened. The primary adds that *head start*
 to each answer's prompt delay, as in a show. It is logged with the answer, so earlier records keep their effect.
@@ -63,6 +63,11 @@ to each answer's prompt delay, as in a show. It is logged with the answer, so ea
 | Some rooms await a release | Let their shard wait, which delayed a third of a show for one room. Or open the others | Each room waits alone. The node splits the request, so an earlier release's primary needs no new reply |
 | All rooms await a release | Predict the release in the survey, which counts its drift margin as a head start. Or survey again | Survey again after each wait, until one room has opened |
 | In a split opening, one room is free and all linked rooms wait | Open it, which the other requests would not see. Name every room in every request, which is quadratic. Or wait | Wait until one linked room can open. A first version took a closed room for free, which a model tester showed |
+| All linked rooms of one request refuse | Open its other rooms, unseen by the other requests. Log a mark in a refusing room, which a deleted room cannot hold, and which an attempt that opened nothing would leave behind. Or wait | The clients link rooms of every request. A request whose own links refuse opens after a linked room of another, and gets 503 after 2.5 s |
+| No linked room can open | Refuse all rooms, for as long as the host names closed ones. Or open them | Open them without verified wins |
+| The primary changes after the survey | Assume a reveal, which was false. Or convert the bound again | The new primary refuses the opening with a reading of its clock |
+| The host releases one room early | Ask all shards for open rooms, which races with an opening in transit. Log the set of rooms, which a split opening does not know. Or wait | The release waits for the window, so the same bound holds. A show can release sooner |
+| An unknown head start, and nothing is withheld | An unknown round trip, as in a show: the simulation found honest answers flagged without a fault. Or a long prompt delay | The prompt delay exceeds the window |
 | A small head start | Ignore up to 200 ms, as for a stalled prompt. Or count all of it | Count all. A verified win promises 50 ms, and ignoring 200 ms would make that 250 ms |
 
 | To link batches and retries | Finding |
@@ -105,9 +110,9 @@ wins fell from 1,579 to 1,575 of 1,579, and the median lag of a prompt rose from
   They equal two uses of one question, whose secrecy is the host's.
 - So is a retry whose earlier rooms were all lost in a recovery.
 - If a shard with a named room does not reply within 2.5 s, the other rooms open then, and their wins are not verified.
-- If a shard's primary changes between the survey and the opening, a few milliseconds later, that shard's answers have `may_follow_reveal`.
-- The host clients link 16 rooms. If none of them can open or awaits a release, the requests do not see each other's prompts or rulings.
-- With `on_release`, a host that releases one room while another is open reveals the answer, and no answer gets `may_follow_reveal` for it.
+- The host clients link at least 64 rooms. If none can open at first, and one can when a delayed request arrives, that request does not see the earlier ones.
+- With `publish: "immediately"`, a win can follow another room's ruling. Only a query to every shard before each ruling could tell.
+- A deleted room reports a question only if its ruling was withheld.
 - In one request, a room that is free opens at once. If all others still await a release, they open late, and their wins are not verified.
 
 ## Tests

@@ -6,8 +6,10 @@ const MAX_REQUEST_BYTES = 1024 * 1024;
 /** The limit on the product of a bulk opening's room count and body size. */
 const MAX_BULK_OPEN_BYTES = 20 * 1024 * 1024;
 const SAMPLED_ROOM_COUNT = 16;
-/** For `publish`, and two samples in `other_rooms`. */
-const RESERVED_BYTES = 8192;
+/** The links of all requests of a call, unless that leaves a request without one. */
+const USUAL_LINK_COUNT = 64;
+/** For `publish` and `other_rooms`. */
+const RESERVED_BYTES = 64 * 1024;
 
 /**
  * @param {Api.RoomOpening[]} rooms
@@ -21,12 +23,22 @@ export function splitBulkOpening(rooms, body) {
 }
 
 /**
+ * Returns rooms of every batch, through which each request learns that another has opened the question.
+ * @param {Api.QuestionId[][]} batches
+ */
+export function selectLinks(batches) {
+  const countPerBatch = Math.ceil(USUAL_LINK_COUNT / batches.length);
+  const links = batches.flatMap((batch) => sampleRooms(batch, countPerBatch));
+  return sampleRooms(links, MAX_BATCH_SIZE - SAMPLED_ROOM_COUNT);
+}
+
+/**
  * Returns evenly spaced rooms, starting with the first.
  * @param {Api.QuestionId[]} rooms
  * @returns {Api.QuestionId[]}
  */
-export function sampleRooms(rooms) {
-  const length = Math.min(SAMPLED_ROOM_COUNT, rooms.length);
+export function sampleRooms(rooms, maxCount = SAMPLED_ROOM_COUNT) {
+  const length = Math.min(maxCount, rooms.length);
   return Array.from({ length }, (_, index) => {
     const { room_id, question } = rooms[Math.floor((index * rooms.length) / length)];
     return { room_id, question };

@@ -1,4 +1,4 @@
-import { MAX_BATCH_SIZE, sampleRooms, splitArray, splitBulkOpening } from './batches.js';
+import { MAX_BATCH_SIZE, sampleRooms, selectLinks, splitArray, splitBulkOpening } from './batches.js';
 import { hasErrorCode, HostApiError } from './errors.js';
 import {
   addIdempotencyKey,
@@ -297,7 +297,7 @@ export class HostClient {
   async openQuestions(rooms, body, options) {
     const batches = splitBulkOpening(rooms, body);
     const { publish, ...callOptions } = options ?? {};
-    const shared = { body, publish, other_rooms: batches.length > 1 ? sampleRooms(rooms) : [] };
+    const shared = { body, publish, other_rooms: batches.length > 1 ? selectLinks(batches) : [] };
     return (await Promise.all(batches.map((batch) => this.#openBatch(batch, shared, callOptions)))).flat();
   }
 
@@ -723,15 +723,14 @@ export class HostClient {
 /** @typedef {{body: Api.QuestionBody, publish?: Api.Publication, other_rooms: Api.QuestionId[]}} SharedOpening */
 
 /**
- * The rooms that other requests open tell the service how soon a ruling can reveal the correct choices.
+ * The rooms that other requests open tell the service when the question was first shown.
  * @param {Api.RoomOpening[]} rooms
  * @param {SharedOpening} shared The fields that all requests of one call have.
  * @param {Api.QuestionId[]} openedRooms Those that earlier attempts have opened.
  */
 function createBulkOpening(rooms, { body, publish, other_rooms }, openedRooms) {
   const otherRooms = [...other_rooms, ...sampleRooms(openedRooms)];
-  const withholds = publish ? publish !== 'immediately' : Boolean(body.correct_choices?.length);
-  return { rooms, body, publish, other_rooms: withholds && otherRooms.length > 0 ? otherRooms : undefined };
+  return { rooms, body, publish, other_rooms: otherRooms.length > 0 ? otherRooms : undefined };
 }
 
 /**

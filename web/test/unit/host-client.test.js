@@ -290,8 +290,8 @@ test("batches and retries of a withheld opening name each other's rooms", async 
 
   await host.openQuestions(rooms, body, { publish: 'immediately' });
   assert.deepEqual(
-    node.requests.map((request) => [request.body.publish, request.body.other_rooms]),
-    Array(3).fill(['immediately', undefined]),
+    node.requests.map((request) => [request.body.publish, request.body.other_rooms[32]]),
+    Array(3).fill(['immediately', rooms[1000]]),
   );
 });
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
- * One host opens each question in 2 to 4 rooms, whose rulings are withheld for the answer window or until their release. For each room, it takes the steps of
+ * One host opens each question in 2 to 4 rooms, whose rulings are withheld for the answer window, until their release, or not at all. For each room, it takes the steps of
  * the node that serves a request which links all others. It sometimes starts them late, as a retry would.
  */
 final class BulkOpenings implements Game {
@@ -63,10 +63,11 @@ final class BulkOpenings implements Game {
         for (SimulatedRoom room : rooms) {
             for (QuestionRecorder question : room.recorder().questions) {
                 QuestionRecord record = question.record;
-                if (record.ruling.winnerVerified()) {
+                boolean withholds = question.settings.unwithheldSecretMicros() == null;
+                if (withholds && record.ruling.winnerVerified()) {
                     revealMonitor.checkVerifiedWinner(question, record.ruling.winner());
                 }
-                if (record.outcome.winnerVerified()) {
+                if (withholds && record.outcome.winnerVerified()) {
                     revealMonitor.checkVerifiedWinner(question, record.outcome.winner());
                 }
                 List<QuestionRecorder> linked = rooms.stream()
@@ -78,7 +79,7 @@ final class BulkOpenings implements Game {
                                 other -> openingCommitTimes.get(identifyQuestion(other)),
                                 surveyTimes::get)
                         .checkBothDirections();
-                boolean withheld = record.ruledAt < releaseCommitTimes.get(identifyQuestion(question));
+                boolean withheld = withholds && record.ruledAt < releaseCommitTimes.get(identifyQuestion(question));
                 simulator.addToCounter("ruling.withheld", withheld ? 1 : 0);
             }
         }
@@ -95,10 +96,11 @@ final class BulkOpenings implements Game {
     /** The window is measured on a clock that may run 0.1% fast. */
     private boolean mayReveal(QuestionRecorder question) {
         QuestionId id = identifyQuestion(question);
-        if (question.settings.awaitsRelease()) {
-            return releaseCommitTimes.containsKey(id) && sentReleases.contains(id);
+        if (question.settings.unwithheldSecretMicros() != null) {
+            return true;
         }
         return releaseCommitTimes.containsKey(id)
+                && (sentReleases.contains(id) || !question.settings.awaitsRelease())
                 && simulator.getTime() - openingCommitTimes.get(id)
                         >= question.settings.answerWindowMicros() * 999 / 1000;
     }
@@ -121,7 +123,8 @@ final class BulkOpenings implements Game {
             playUntilRelease(settings.withWithholding(Withholding.UNTIL_RELEASE), onFinished);
             return;
         }
-        Callbacks.runConcurrently(rooms, (room, onRuled) -> openQuestion(room, settings, onRuled), onFinished);
+        QuestionSettings asked = questionCount % 5 == 0 ? settings.withUnwithheldSecret(0) : settings;
+        Callbacks.runConcurrently(rooms, (room, onRuled) -> openQuestion(room, asked, onRuled), onFinished);
     }
 
     /** Computes the reveal time for an opening in {@code target}. */
@@ -161,8 +164,15 @@ final class BulkOpenings implements Game {
         });
     }
 
-    /** Releases the rulings after the last room has one. */
+    /** Releases each ruling of an even question as soon as it exists, and the others after the last room has one. */
     private void playUntilRelease(QuestionSettings settings, Runnable onReleased) {
+        if (questionCount % 2 == 0) {
+            Callbacks.runConcurrently(
+                    rooms,
+                    (room, onDone) -> openQuestion(room, settings, () -> releaseRuling(room, onDone)),
+                    onReleased);
+            return;
+        }
         Callbacks.runConcurrently(
                 rooms,
                 (room, onRuled) -> openQuestion(room, settings, onRuled),
@@ -174,8 +184,13 @@ final class BulkOpenings implements Game {
     private void releaseRuling(SimulatedRoom room, Runnable onReleased) {
         sentReleases.add(new QuestionId(room.recorder().id, questionCount));
         simulator.incrementCounter("host.release");
-        room.host()
-                .sendRequest(new HostRequest.ReleaseRuling(room.recorder().id, questionCount), _ -> onReleased.run());
+        room.host().sendRequest(new HostRequest.ReleaseRuling(room.recorder().id, questionCount), reply -> {
+            if (reply instanceof HostReply.WithheldRulings) {
+                simulator.scheduleAfter(1_000_000, () -> releaseRuling(room, onReleased));
+            } else {
+                onReleased.run();
+            }
+        });
     }
 
     private void openQuestion(SimulatedRoom room, QuestionSettings settings, Runnable onRuled) {
@@ -194,6 +209,11 @@ final class BulkOpenings implements Game {
                     simulator.incrementCounter("host.awaited_release");
                     simulator.scheduleAfter(
                             simulator.drawMicros(1, 200), () -> sendAfterRelease(room, question, onRuled));
+                    return;
+                }
+                if (reply instanceof HostReply.OpeningsPrepared) {
+                    simulator.incrementCounter("host.changed_primary");
+                    sendAfterRelease(room, question, onRuled);
                     return;
                 }
                 HostReply result = ((HostReply.Replies) reply).replies().getFirst();

@@ -224,7 +224,9 @@ class ShowApiIT extends QuizFixture {
         winner.awaitFrame("ruling", 1);
 
         List<OpenedQuestion> rooms = List.of(new OpenedQuestion(roomId, 2));
-        host.openQuestions(rooms, QUESTION, Publication.ON_RELEASE).get();
+        // The release of a bulk opening waits for its window.
+        host.openQuestions(rooms, QUESTION.withAnswerWindowMs(8000), Publication.ON_RELEASE)
+                .get();
         assertProblem(host.releaseRulings(rooms), "question_open");
         winner.sendAnswer(2, 1_000, "any");
         awaitRuling(2);

@@ -29,8 +29,11 @@ final class BulkOpener {
 
     private static final int SAMPLED_ROOM_COUNT = 16;
 
-    /** For {@code publish}, and two samples in {@code other_rooms}. */
-    private static final long RESERVED_BYTES = 8_192;
+    /** The links of all requests of a call, unless that leaves a request without one. */
+    private static final int USUAL_LINK_COUNT = 64;
+
+    /** For {@code publish} and {@code other_rooms}. */
+    private static final long RESERVED_BYTES = 64 * 1024;
 
     private final RetryingTransport transport;
     private final Duration retryTimeout;
@@ -43,13 +46,15 @@ final class BulkOpener {
     /** What all requests of one call share. {@code sampledRooms} is empty if one request holds every room. */
     private record Call(
             QuestionBody body, @Nullable Publication publish, List<OpenedQuestion> sampledRooms, long deadlineNanos) {
-        /** The rooms that other requests open tell the service how soon a ruling can reveal the correct choices. */
+        /** The rooms that other requests open tell the service when the question was first shown. */
         BulkOpenRequest createRequest(List<BulkOpenRoom> rooms, List<BulkOpenRoom> openedRooms) {
-            List<OpenedQuestion> otherRooms = Stream.concat(sampledRooms.stream(), sampleRooms(openedRooms).stream())
+            List<OpenedQuestion> otherRooms = Stream.concat(
+                            sampledRooms.stream(),
+                            sampleRooms(openedRooms, SAMPLED_ROOM_COUNT).stream()
+                                    .map(BulkOpener::identifyQuestion))
                     .distinct()
                     .toList();
-            boolean withholds = publish == null ? body.correctChoices() != null : publish != Publication.IMMEDIATELY;
-            return new BulkOpenRequest(rooms, body, publish, withholds && !otherRooms.isEmpty() ? otherRooms : null);
+            return new BulkOpenRequest(rooms, body, publish, otherRooms.isEmpty() ? null : otherRooms);
         }
     }
 
@@ -59,7 +64,7 @@ final class BulkOpener {
         Call call = new Call(
                 body,
                 publish,
-                batches.size() > 1 ? sampleRooms(rooms) : List.of(),
+                batches.size() > 1 ? selectLinks(batches) : List.of(),
                 System.nanoTime() + retryTimeout.toNanos());
         CompletableFuture<List<BulkOpenResult>> future = CompletableFuture.completedFuture(new ArrayList<>());
         for (List<BulkOpenRoom> batch : batches) {
@@ -72,12 +77,26 @@ final class BulkOpener {
         return future;
     }
 
+    /** Returns rooms of every batch, through which each request learns that another has opened the question. */
+    private static List<OpenedQuestion> selectLinks(List<List<BulkOpenRoom>> batches) {
+        int countPerBatch = (USUAL_LINK_COUNT + batches.size() - 1) / batches.size();
+        List<BulkOpenRoom> links = batches.stream()
+                .flatMap(batch -> sampleRooms(batch, countPerBatch).stream())
+                .toList();
+        return sampleRooms(links, HostLimits.MAX_BULK_ROOM_COUNT - SAMPLED_ROOM_COUNT).stream()
+                .map(BulkOpener::identifyQuestion)
+                .toList();
+    }
+
+    private static OpenedQuestion identifyQuestion(BulkOpenRoom room) {
+        return new OpenedQuestion(room.roomId(), room.question());
+    }
+
     /** Returns evenly spaced rooms, starting with the first. */
-    private static List<OpenedQuestion> sampleRooms(List<BulkOpenRoom> rooms) {
-        int sampleCount = Math.min(SAMPLED_ROOM_COUNT, rooms.size());
+    private static List<BulkOpenRoom> sampleRooms(List<BulkOpenRoom> rooms, int maxCount) {
+        int sampleCount = Math.min(maxCount, rooms.size());
         return IntStream.range(0, sampleCount)
                 .mapToObj(index -> rooms.get(index * rooms.size() / sampleCount))
-                .map(room -> new OpenedQuestion(room.roomId(), room.question()))
                 .toList();
     }
 

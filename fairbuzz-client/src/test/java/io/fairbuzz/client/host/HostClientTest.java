@@ -514,7 +514,8 @@ class HostClientTest {
         client.openQuestions(rooms, body, Publication.IMMEDIATELY).get();
         assertThat(requests)
                 .hasSize(3)
-                .allMatch(request -> request.publish() == Publication.IMMEDIATELY && request.otherRooms() == null);
+                .allMatch(request -> request.publish() == Publication.IMMEDIATELY
+                        && request.otherRooms().containsAll(List.of(rooms.get(0), rooms.get(1000))));
     }
 
     @Test

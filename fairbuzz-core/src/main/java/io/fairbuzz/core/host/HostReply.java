@@ -436,19 +436,23 @@ public sealed interface HostReply extends Encodable {
     /**
      * None of the rooms could reveal within {@code secretMicros} of the request's arrival. The primary's clock {@code clockId} then reached {@code reading}.
      *
-     * @param hasReadyLink whether one of the request's linked questions, which need protocol version 6, is opened or can open now
+     * @param readyLinks those of the request's linked questions, which need protocol version 6, that are opened or can open now
      */
-    record OpeningsPrepared(long clockId, long reading, long secretMicros, boolean hasReadyLink) implements HostReply {
+    record OpeningsPrepared(long clockId, long reading, long secretMicros, List<QuestionId> readyLinks)
+            implements HostReply {
         public OpeningsPrepared(long clockId, long reading, long secretMicros) {
-            this(clockId, reading, secretMicros, false);
+            this(clockId, reading, secretMicros, List.of());
         }
 
         @Override
         public void write(BinaryWriter writer) {
-            writer.writeByte(hasReadyLink ? 152 : 150)
+            writer.writeByte(readyLinks.isEmpty() ? 150 : 152)
                     .writeNumber(clockId)
                     .writeNumber(reading)
                     .writeNumber(secretMicros);
+            if (!readyLinks.isEmpty()) {
+                writer.writeList(readyLinks);
+            }
         }
     }
 
@@ -628,7 +632,9 @@ public sealed interface HostReply extends Encodable {
                         reader.readOptionalString());
             case 70 -> new Media(MediaAnnouncement.read(reader), new MediaProgress(reader.readInt(), reader.readInt()));
             case 150 -> new OpeningsPrepared(reader.readLong(), reader.readLong(), reader.readLong());
-            case 152 -> new OpeningsPrepared(reader.readLong(), reader.readLong(), reader.readLong(), true);
+            case 152 ->
+                new OpeningsPrepared(
+                        reader.readLong(), reader.readLong(), reader.readLong(), reader.readList(QuestionId::read));
             case 151 -> new WithheldRulings(reader.readList(QuestionId::read));
             case 160 -> new ShowState(ShowDefinition.read(reader), ListedRoom.read(reader));
             case 161 -> new ShowList(reader.readList(ListedShow::read), reader.readBoolean());

@@ -15,10 +15,12 @@ public record RevealTime(long clockId, long earliestAt) implements Encodable {
                 : Withholding.NO_SECRET_TIME;
     }
 
-    /** Returns {@code settings} with the secret time of {@link #toWithholding}. A release by the host stays one. */
+    /** Returns {@code settings} with the secret time of {@link #toWithholding}. They are withheld for the window unless they state another publication. */
     public QuestionSettings applyTo(QuestionSettings settings, long proposerClockId, long proposedAt) {
         long secretMicros = toWithholding(proposerClockId, proposedAt).secretMicros();
-        return settings.withWithholding(new Withholding(secretMicros, settings.awaitsRelease(), null));
+        return settings.unwithheldSecretMicros() != null
+                ? settings.withUnwithheldSecret(secretMicros)
+                : settings.withWithholding(new Withholding(secretMicros, settings.awaitsRelease(), null));
     }
 
     static RevealTime read(BinaryReader reader) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *     an empty list none
  * @param bodyHash lowercase hex hash of the canonical request body; equal hashes identify a retry
  * @param withholding null if the ruling is published at its commit
+ * @param unwithheldSecretMicros the {@link Withholding#secretMicros} of a bulk opening that withholds no ruling, and otherwise null
  */
 public record QuestionSettings(
         String promptJson,
@@ -26,8 +27,35 @@ public record QuestionSettings(
         @Nullable List<String> allowedPlayers,
         String bodyHash,
         @Nullable Withholding withholding,
-        Scoring scoring)
+        Scoring scoring,
+        @Nullable Long unwithheldSecretMicros)
         implements Encodable {
+    /** Creates settings without {@link #unwithheldSecretMicros}. */
+    public QuestionSettings(
+            String promptJson,
+            long answerWindowMicros,
+            long minReactionMicros,
+            @Nullable List<String> correctChoices,
+            @Nullable CloseAfter closeAfter,
+            List<String> excludedPlayers,
+            @Nullable List<String> allowedPlayers,
+            String bodyHash,
+            @Nullable Withholding withholding,
+            Scoring scoring) {
+        this(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                bodyHash,
+                withholding,
+                scoring,
+                null);
+    }
+
     /** Creates settings with exact grading and without points. */
     public QuestionSettings(
             String promptJson,
@@ -118,7 +146,8 @@ public record QuestionSettings(
                 allowed,
                 newBodyHash,
                 withholding,
-                scoring);
+                scoring,
+                unwithheldSecretMicros);
     }
 
     public QuestionSettings withWithholding(Withholding added) {
@@ -146,7 +175,31 @@ public record QuestionSettings(
                 allowedPlayers,
                 bodyHash,
                 withholding,
-                newScoring);
+                newScoring,
+                unwithheldSecretMicros);
+    }
+
+    public QuestionSettings withUnwithheldSecret(long secretMicros) {
+        return new QuestionSettings(
+                promptJson,
+                answerWindowMicros,
+                minReactionMicros,
+                correctChoices,
+                closeAfter,
+                excludedPlayers,
+                allowedPlayers,
+                bodyHash,
+                null,
+                scoring,
+                secretMicros);
+    }
+
+    /** Returns the {@link Withholding#secretMicros} of any bulk opening that has logged one, and otherwise null. */
+    public @Nullable Long findSecretMicros() {
+        if (withholding != null && withholding.isBulkOpening()) {
+            return withholding.secretMicros();
+        }
+        return unwithheldSecretMicros;
     }
 
     public boolean isGradedByHost() {
@@ -204,7 +257,7 @@ public record QuestionSettings(
 
     /** Returns the protocol version that a reader of these settings needs. */
     public int getProtocolVersion() {
-        if (awaitsRelease() || !scoring.equals(Scoring.DEFAULT)) {
+        if (awaitsRelease() || unwithheldSecretMicros != null || !scoring.equals(Scoring.DEFAULT)) {
             return NodeProtocol.VERSION_6;
         }
         return withholding == null ? NodeProtocol.VERSION_4 : NodeProtocol.VERSION_5;
@@ -221,9 +274,11 @@ public record QuestionSettings(
         Withholding withholding = reader.skipExtensionMarker() ? Withholding.read(reader) : null;
         String promptJson = reader.readString();
         Scoring scoring = reader.skipExtensionMarker() ? Scoring.read(reader) : Scoring.DEFAULT;
+        long answerWindowMicros = reader.readLong();
+        Long unwithheldSecretMicros = reader.skipExtensionMarker() ? reader.readLong() : null;
         return new QuestionSettings(
                 promptJson,
-                reader.readLong(),
+                answerWindowMicros,
                 reader.readLong(),
                 reader.readOptional(source -> source.readList(BinaryReader::readString)),
                 reader.readOptional(CloseAfter::read),
@@ -231,7 +286,8 @@ public record QuestionSettings(
                 reader.skipExtensionMarker() ? reader.readList(BinaryReader::readString) : null,
                 reader.readHex(),
                 withholding,
-                scoring);
+                scoring,
+                unwithheldSecretMicros);
     }
 
     @Override
@@ -244,8 +300,11 @@ public record QuestionSettings(
         if (!scoring.equals(Scoring.DEFAULT)) {
             writer.writeExtensionMarker().writeValue(scoring);
         }
-        writer.writeNumber(answerWindowMicros)
-                .writeNumber(minReactionMicros)
+        writer.writeNumber(answerWindowMicros);
+        if (unwithheldSecretMicros != null) {
+            writer.writeExtensionMarker().writeNumber(unwithheldSecretMicros);
+        }
+        writer.writeNumber(minReactionMicros)
                 .writeOptional(choices == null ? null : target -> target.writeStrings(choices))
                 .writeOptional(closeAfter)
                 .writeStrings(excludedPlayers);

@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * Marks a question whose ruling only hosts get before its release.
  *
  * @param secretMicros in a bulk opening, a lower bound on the time from the proposal of this opening until one answer window
- *     after the first prompt in any room, or 0 if that is unknown. No window's end reveals the correct choices sooner
- * @param untilRelease false if the release follows the answer window, and true if the host or the show causes it
+ *     after the first prompt in any room, or 0 if that is unknown. No room releases its ruling sooner
+ * @param untilRelease false if the release follows the answer window, and true if the host or the show causes it. In
+ *     a bulk opening, the host's release waits for the window too
  * @param show null unless the question belongs to a show
  */
 public record Withholding(

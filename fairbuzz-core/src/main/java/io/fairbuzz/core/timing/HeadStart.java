@@ -2,7 +2,6 @@ package io.fairbuzz.core.timing;
 
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.QuestionSettings;
-import io.fairbuzz.core.model.Withholding;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public final class HeadStart {
     /** Covers the same margins on the head start itself, and its own drift. */
     private static final long MARGIN_DIVISOR = 100;
+
+    /** A head start without a bound counts as the answer window plus this, which exceeds every margin and its tolerance. */
+    private static final long UNBOUNDED_EXCESS_MICROS = 100_000;
 
     private HeadStart() {}
 
@@ -24,19 +26,24 @@ public final class HeadStart {
 
     /**
      * Makes the prompt delay of {@code evidence} count from the first prompt in any room, which a player may have read with
-     * another token. Changes nothing unless {@code settings} has a bound on that time.
+     * another token. Changes nothing outside a bulk opening.
      */
     public static AnswerEvidence addToPromptDelay(
             AnswerEvidence evidence, QuestionSettings settings, QuestionAge age, @Nullable Long proposedEarliest) {
-        Withholding withholding = settings.withholding();
-        if (withholding == null
-                || !withholding.isBulkOpening()
-                || withholding.secretMicros() == 0
-                || proposedEarliest == null) {
+        Long secretMicros = settings.findSecretMicros();
+        if (secretMicros == null) {
             return evidence;
         }
-        long delayMicros = computeMicros(settings.answerWindowMicros(), withholding.secretMicros())
-                + age.getFanOutDelayMicros(proposedEarliest);
+        long delayMicros;
+        if (secretMicros > 0 && proposedEarliest != null) {
+            delayMicros = computeMicros(settings.answerWindowMicros(), secretMicros)
+                    + age.getFanOutDelayMicros(proposedEarliest);
+        } else if (settings.withholding() == null) {
+            delayMicros = settings.answerWindowMicros() + UNBOUNDED_EXCESS_MICROS;
+        } else {
+            // The answer may follow a reveal, which already prevents its verification.
+            return evidence;
+        }
         return evidence.withPromptDelay(
                 evidence.maxRoundTripMicros(),
                 evidence.promptDelayMillis() + Math.ceilDiv(delayMicros, 1000),

@@ -3,7 +3,6 @@ package io.fairbuzz.core.scenario;
 import static io.fairbuzz.core.scenario.ShardFixture.ROOM;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fairbuzz.core.archive.Archive;
 import io.fairbuzz.core.archive.FeedItem;
@@ -201,25 +200,84 @@ class WithheldRulingTest {
         assertThat(prepareOpening(translated).secretMicros()).isEqualTo(WINDOW_MILLIS * 1000);
     }
 
-    /** Expected to fail: no room learns that the host has released another one. */
     @Test
-    void answerAfterTheHostsReleaseOfAnotherRoomMayFollowAReveal() {
-        String emptyRoomId = "empty";
-        shard.submitRequest(new HostRequest.CreateRoom(emptyRoomId, new RoomSettings(1, 2)));
-        shard.advanceMillis(200);
-        openedAt = shard.now;
-        shard.submitRequest(new HostRequest.OpenQuestions(
-                List.of(FIRST, new QuestionId(emptyRoomId, 1)),
-                settings.withWithholding(Withholding.UNTIL_RELEASE),
-                Map.of(),
-                new RevealTime(shard.getClockId(), shard.now + WINDOW_MILLIS * 1000)));
-        advanceTo(500);
-        var release = shard.submitRequest(new HostRequest.ReleaseRuling(emptyRoomId, 1));
-        answerAt(ana, 2000);
-        assertThat(release).isCompletedWithValue(new HostReply.Created(false));
-        boolean mayFollowReveal = shard.getAnswer(1, "ana").judged().mayFollowReveal();
+    void hostsReleaseOfABulkQuestionWaitsForTheWindow() {
+        settings = settings.withWithholding(Withholding.UNTIL_RELEASE);
+        playQuestion(WINDOW_MILLIS);
 
-        assertThatThrownBy(() -> assertThat(mayFollowReveal).isTrue()).isInstanceOf(AssertionError.class);
+        assertThat(shard.submitRequest(new HostRequest.ReleaseRuling(ROOM, 1)))
+                .isCompletedWithValue(new HostReply.WithheldRulings(List.of(FIRST)));
+        advanceTo(WINDOW_MILLIS - 5);
+        assertUninformed(ana);
+
+        advanceTo(WINDOW_MILLIS + 15);
+        assertThat(ana.frames).endsWith("ruling 1 winner=ana RANKED");
+        assertThat(ana.ruling.summary().winnerVerified()).isTrue();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listTakeovers")
+    void nextPrimaryAcceptsTheHostsReleaseOneWindowAfterItsTakeover(Consumer<ShardFixture> takeOver) {
+        settings = settings.withWithholding(Withholding.UNTIL_RELEASE);
+        playQuestion(WINDOW_MILLIS);
+        advanceTo(2000);
+        takeOver.accept(shard);
+        advanceTo(2000 + WINDOW_MILLIS + 500);
+        assertUninformed(ana);
+
+        shard.submitRequest(new HostRequest.ReleaseRuling(ROOM, 1));
+        shard.advanceMillis(50);
+
+        assertThat(ana.frames).endsWith("ruling 1 winner=ana RANKED");
+    }
+
+    @Test
+    void answerAfterTheWindowOfAnotherRoomMayFollowItsHostsRelease() {
+        settings = settings.withWithholding(Withholding.UNTIL_RELEASE);
+        playQuestion(500);
+
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isFalse();
+        assertThat(shard.getAnswer(1, "ben").judged().mayFollowReveal()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"900, false, false", "5100, false, true", "5100, true, true", "10500, false, true"})
+    void lateAnswerMayFollowAReveal(long arrivalMillis, boolean failsOver, boolean expectedMayFollow) {
+        openQuestion(5000);
+        answerAt(ana, 300);
+        shard.submitRequest(new HostRequest.CloseQuestion(ROOM, 1));
+        shard.advanceMillis(100);
+        if (failsOver) {
+            shard.failOver();
+        }
+        advanceTo(arrivalMillis);
+        sendAnswer(ben, 200);
+        shard.advanceMillis(200);
+
+        assertThat(shard.getAnswer(1, "ben").lateAnswer().mayFollowReveal()).isEqualTo(expectedMayFollow);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "330, true", "360, false", "20000, false"})
+    void openingThatWithholdsNothingCountsTheHeadStartToo(long headStartMillis, boolean expectedVerified) {
+        settings = settings.withUnwithheldSecret(0);
+        playQuestion(WINDOW_MILLIS - 40 - headStartMillis);
+
+        assertThat(ana.frames).endsWith("ruling 1 winner=ana RANKED");
+        assertThat(ana.ruling.summary().winnerVerified()).isEqualTo(expectedVerified);
+        assertThat(shard.getAnswer(1, "ana").judged().mayFollowReveal()).isFalse();
+        assertThat(shard.getAnswer(1, "ana").judged().evidence().getFlags()).isEmpty();
+    }
+
+    @Test
+    void preparationReportsTheFirstPromptOfAPublishedQuestion() {
+        settings = settings.withUnwithheldSecret(0);
+        playQuestion(8000);
+        advanceTo(3000);
+        assertThat(prepareOpening(settings).secretMicros()).isBetween(5_015_000L, 5_025_000L);
+
+        shard.restartFromSnapshot();
+        assertThat(prepareOpening(settings).secretMicros()).isZero();
     }
 
     @Test
@@ -246,7 +304,7 @@ class WithheldRulingTest {
         List<QuestionId> linked = List.of(new QuestionId(ROOM, question));
         var reply = shard.submitRequest(new HostRequest.PrepareOpenings(linked, settings, linked));
         shard.advanceMillis(10);
-        return ((HostReply.OpeningsPrepared) reply.join()).hasReadyLink();
+        return ((HostReply.OpeningsPrepared) reply.join()).readyLinks().equals(linked);
     }
 
     @Test
@@ -257,7 +315,7 @@ class WithheldRulingTest {
         shard.advanceMillis(100);
         openedAt = shard.now;
         shard.submitRequest(new HostRequest.OpenQuestions(
-                List.of(new QuestionId(roomId, 1)), settings, Map.of(), new RevealTime(0, 0)));
+                List.of(new QuestionId(roomId, 1)), settings, Map.of(), new RevealTime(shard.getClockId(), 0)));
 
         advanceTo(59_995);
         assertThat(shard.runQuery(new HostRequest.GetRoom(roomId)))
@@ -300,7 +358,18 @@ class WithheldRulingTest {
     }
 
     @Test
-    void timeOfAnotherClockVerifiesNobody() {
+    void timeOfAnotherClockIsRefusedWithAReadingOfThisOne() {
+        var reply = shard.submitRequest(new HostRequest.OpenQuestions(
+                List.of(FIRST), settings, Map.of(), new RevealTime(shard.getClockId() + 1, Long.MAX_VALUE)));
+
+        assertThat(reply).isCompletedWithValue(new HostReply.OpeningsPrepared(shard.getClockId(), shard.now, 0));
+        shard.advanceMillis(100);
+        assertThat(ana.prompt).isNull();
+    }
+
+    @Test
+    void timeOfAnotherClockVerifiesNobodyDuringAnUpgrade() {
+        shard.protocolVersion = NodeProtocol.VERSION_5;
         openedAt = shard.now;
         submitOpening(new RevealTime(shard.getClockId() + 1, Long.MAX_VALUE));
         answerAt(ana, 300);

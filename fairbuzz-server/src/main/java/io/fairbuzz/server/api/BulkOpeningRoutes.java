@@ -1,6 +1,7 @@
 package io.fairbuzz.server.api;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostRequest;
@@ -11,6 +12,7 @@ import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.Publication;
 import io.fairbuzz.server.api.calls.FencedWrites;
+import io.fairbuzz.server.api.calls.LinkWaiter;
 import io.fairbuzz.server.api.calls.RevealBound;
 import io.fairbuzz.server.api.calls.ShardCalls;
 import io.fairbuzz.server.api.calls.ShardOpener;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,28 +60,25 @@ final class BulkOpeningRoutes {
         FencedWrites.checkTokenScope(
                 request, groupByShard(opening.questions().stream()).size());
         long startNanos = System.nanoTime();
-        if (!withholdsRulings(opening)) {
-            return openInShards(request, opening, null, startNanos);
-        }
         Cancellation cancellation = Cancellation.getCurrent();
-        return awaitLinkedRoom(opening, cancellation, startNanos)
-                .thenCompose(
-                        bound -> cancellation.callAsCurrent(() -> openInShards(request, opening, bound, startNanos)));
-    }
-
-    /**
-     * The other requests of a split opening survey only the linked rooms, and would not learn of a room that opens before
-     * all of them. So no room opens while none of them can, and one waits for a release.
-     */
-    private CompletableFuture<RevealBound> awaitLinkedRoom(
-            RequestDecoder.BulkOpening opening, Cancellation cancellation, long startNanos) {
-        RevealBound bound = createBound(opening);
-        return bound.listRulingsUnlessLinkIsReady(opening.otherQuestions())
-                .thenCompose(withheld -> withheld.isEmpty()
-                        ? CompletableFuture.completedFuture(bound)
-                        : shards.getWaiter()
-                                .requireAnyRelease(withheld, cancellation, startNanos)
-                                .thenComposeAsync(_ -> awaitLinkedRoom(opening, cancellation, startNanos), workers));
+        return withholdsRulings(opening).thenCompose(withholds -> {
+            if (!withholds && shards.getProtocolVersion() < NodeProtocol.VERSION_6) {
+                return cancellation.callAsCurrent(() -> openInShards(request, opening, null, startNanos));
+            }
+            // The primary replaces the secret time.
+            RequestDecoder.BulkOpening surveyed = withholds
+                    ? opening
+                    : new RequestDecoder.BulkOpening(
+                            opening.questions(),
+                            opening.settings().withUnwithheldSecret(0),
+                            opening.allowlists(),
+                            opening.publish(),
+                            opening.otherQuestions());
+            return new LinkWaiter(shards, surveyed, () -> createBound(surveyed), workers, cancellation, startNanos)
+                    .awaitLink()
+                    .thenCompose(bound ->
+                            cancellation.callAsCurrent(() -> openInShards(request, surveyed, bound, startNanos)));
+        });
     }
 
     private CompletableFuture<FullHttpResponse> openInShards(
@@ -126,12 +126,16 @@ final class BulkOpeningRoutes {
     }
 
     /** During an upgrade, the default is that of release 0.4.0, and an explicit request gets {@code upgrade_incomplete}. */
-    private boolean withholdsRulings(RequestDecoder.BulkOpening opening) {
-        return opening.publish() == null
-                ? opening.settings().correctChoices() != null
-                        && !opening.settings().correctChoices().isEmpty()
-                        && shards.getWaiter().isSupported().getAsBoolean()
-                : opening.publish() != Publication.IMMEDIATELY;
+    private CompletableFuture<Boolean> withholdsRulings(RequestDecoder.BulkOpening opening) {
+        List<String> correctChoices = opening.settings().correctChoices();
+        if (opening.publish() != null || correctChoices == null || correctChoices.isEmpty()) {
+            return completedFuture(opening.publish() != null && opening.publish() != Publication.IMMEDIATELY);
+        }
+        BooleanSupplier isSupported = shards.getWaiter().isSupported();
+        // This node's cluster map may be older than the upgrade, and the list of shards confirms it.
+        return isSupported.getAsBoolean()
+                ? completedFuture(true)
+                : shards.listShardIds().thenApplyAsync(_ -> isSupported.getAsBoolean(), workers);
     }
 
     private static Map<Integer, List<QuestionId>> groupByShard(Stream<QuestionId> questions) {

@@ -12,6 +12,7 @@ import io.fairbuzz.server.api.calls.FanOutCalls;
 import io.fairbuzz.server.api.calls.FencedWrites;
 import io.fairbuzz.server.api.calls.ShardCalls;
 import io.fairbuzz.server.api.http.ApiRequest;
+import io.fairbuzz.server.api.http.Cancellation;
 import io.fairbuzz.server.api.http.Responses;
 import io.fairbuzz.server.api.http.Route;
 import io.fairbuzz.server.api.json.JsonFields;
@@ -36,7 +37,12 @@ record ReleaseRoutes(ShardCalls shards, Executor workers) {
 
     private CompletableFuture<FullHttpResponse> releaseRuling(ApiRequest request) {
         var release = new HostRequest.ReleaseRuling(getRoomId(request), parseQuestion(request));
-        return shards.callFenced(request, release)
+        return shards.getWaiter()
+                .repeatRelease(
+                        () -> shards.callFencedDerived(
+                                request, release.roomId(), () -> CompletableFuture.completedFuture(release)),
+                        Cancellation.getCurrent(),
+                        System.nanoTime())
                 .thenCompose(_ -> shards.readQuestion(request, release.roomId(), release.question()))
                 .thenApplyAsync(
                         question -> Responses.createJson(
@@ -44,17 +50,24 @@ record ReleaseRoutes(ShardCalls shards, Executor workers) {
                         workers);
     }
 
-    /** Checks every room first, because one release would reveal the correct choices to a room that is still open. */
+    /** Checks every room first, so that no release makes the answers of a room that is still open follow a reveal. */
     private CompletableFuture<FullHttpResponse> releaseRulings(ApiRequest request) {
         FencedWrites.checkTokenScope(request, Integer.MAX_VALUE);
         List<QuestionId> questions = RequestDecoder.decodeQuestionIds(
                 JsonFields.parseBody(request.body(), List.of("rooms")), "rooms", ShowLimits.MAX_ROOM_COUNT);
         request.requireRooms(questions.stream().map(QuestionId::roomId).toList());
+        Cancellation cancellation = Cancellation.getCurrent();
+        long startNanos = System.nanoTime();
         return FanOutCalls.callEach(questions, this::requireRuling)
                 .thenComposeAsync(
                         _ -> FanOutCalls.callEach(
                                 questions,
-                                id -> callUnlessDeleted(id, new HostRequest.ReleaseRuling(id.roomId(), id.question()))),
+                                id -> shards.getWaiter()
+                                        .repeatRelease(
+                                                () -> callUnlessDeleted(
+                                                        id, new HostRequest.ReleaseRuling(id.roomId(), id.question())),
+                                                cancellation,
+                                                startNanos)),
                         workers)
                 .thenApply(_ -> Responses.createNoContent());
     }

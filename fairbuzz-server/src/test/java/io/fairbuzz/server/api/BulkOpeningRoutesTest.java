@@ -9,12 +9,14 @@ import io.fairbuzz.core.host.QuestionId;
 import io.fairbuzz.protocol.host.BulkOpenResponse;
 import io.fairbuzz.protocol.host.BulkOpenResult;
 import io.fairbuzz.protocol.host.HostJson;
+import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ class BulkOpeningRoutesTest {
     private final List<List<String>> openedRoomIds = new CopyOnWriteArrayList<>();
     private final Map<QuestionId, Long> revealTimes = new ConcurrentHashMap<>();
     private List<QuestionId> linkedQuestions = List.of();
+    private Map<String, Object> questionBody = Map.of("prompt", "?", "correct_choices", List.of("b"));
     private volatile long secretMicros = 600_000_000;
 
     @BeforeEach
@@ -92,6 +95,81 @@ class BulkOpeningRoutesTest {
         assertThat(revealTimes.get(new QuestionId(PUNCTUAL, 3))).isPositive();
     }
 
+    @Test
+    void splitOpeningWhoseLinksAllRefuseHasNoSecret() throws Exception {
+        linkedQuestions = List.of(new QuestionId(CLOSED, 2));
+
+        assertThat(openQuestions(new QuestionId(PUNCTUAL, 2))).containsExactly(201);
+
+        assertThat(revealTimes.get(new QuestionId(PUNCTUAL, 2))).isLessThan(secretMicros / 2);
+    }
+
+    @Test
+    void requestWhoseOwnLinksRefuseOpensOnlyAfterAnotherRequest() throws Exception {
+        linkedQuestions = List.of(new QuestionId(CLOSED, 2), new QuestionId(LATE, 2));
+        questionBody = Map.of("prompt", "?", "correct_choices", List.of("b"), "answer_window_ms", 120_000);
+        QuestionId[] questions = {new QuestionId(CLOSED, 2), new QuestionId(PUNCTUAL, 2)};
+        assertThat(sendOpening(questions).statusCode()).isEqualTo(503);
+        assertThat(openedRoomIds).isEmpty();
+
+        server.shard = request -> {
+            HostReply reply = serveRequest(request);
+            secretMicros = 119_000_000;
+            return completedFuture(reply);
+        };
+        assertThat(openQuestions(questions)).endsWith(201);
+        assertThat(revealTimes.get(new QuestionId(PUNCTUAL, 2))).isPositive();
+    }
+
+    @Test
+    void newPrimaryGetsTheRevealTimeOnItsOwnClock() throws Exception {
+        long successorReading = 5_000_000_000L;
+        server.shard = request -> completedFuture(
+                request instanceof HostRequest.OpenQuestions open
+                                && open.reveal().clockId() != 2
+                        ? new HostReply.OpeningsPrepared(2, successorReading, 0)
+                        : serveRequest(request));
+
+        assertThat(openQuestions(new QuestionId(PUNCTUAL, 2))).containsExactly(201);
+
+        assertThat(revealTimes.get(new QuestionId(PUNCTUAL, 2)) - successorReading)
+                .isBetween(secretMicros / 2, secretMicros);
+    }
+
+    @Test
+    void openingThatWithholdsNothingIsSurveyedToo() throws Exception {
+        questionBody = Map.of("prompt", "?");
+
+        openQuestions(new QuestionId(PUNCTUAL, 2));
+
+        assertThat(revealTimes.get(new QuestionId(PUNCTUAL, 2))).isPositive();
+        assertThat(server.shardRequests)
+                .last()
+                .isInstanceOfSatisfying(
+                        HostRequest.OpenQuestions.class,
+                        open -> assertThat(open.reveal()
+                                        .applyTo(open.settings(), 1, 0)
+                                        .withholding())
+                                .isNull());
+    }
+
+    @Test
+    void releaseIsRepeatedUntilItTakesEffect() throws Exception {
+        var deferral = new HostReply.WithheldRulings(List.of(new QuestionId(LATE, 1)));
+        AtomicInteger releaseCount = new AtomicInteger();
+        server.shard = request -> completedFuture(
+                switch (request) {
+                    case HostRequest.GetRuling _ -> new HostReply.RulingPage(RulingEncoderTest.SUMMARY, List.of());
+                    case HostRequest.ReleaseRuling _
+                    when releaseCount.incrementAndGet() == 3 -> new HostReply.Created(false);
+                    default -> deferral;
+                });
+        String body = HostJson.MAPPER.writeValueAsString(Map.of("rooms", describeRooms(deferral.questions())));
+
+        assertThat(server.call("POST", "/v1/releases", body).statusCode()).isEqualTo(204);
+        assertThat(releaseCount).hasValue(3);
+    }
+
     private void failLateRoomBesideAReveal() throws Exception {
         busyRoomIds.add(LATE);
         secretMicros = 0;
@@ -101,18 +179,19 @@ class BulkOpeningRoutesTest {
         secretMicros = 600_000_000;
     }
 
-    private List<Integer> openQuestions(QuestionId... questions) throws Exception {
+    private HttpResponse<String> sendOpening(QuestionId... questions) throws Exception {
         String body = HostJson.MAPPER.writeValueAsString(Map.of(
                 "rooms",
                 describeRooms(List.of(questions)),
                 "other_rooms",
                 describeRooms(linkedQuestions),
                 "body",
-                Map.of("prompt", "?", "correct_choices", List.of("b"))));
-        return HostJson.MAPPER
-                .readValue(server.call("POST", "/v1/questions", body).body(), BulkOpenResponse.class)
-                .results()
-                .stream()
+                questionBody));
+        return server.call("POST", "/v1/questions", body);
+    }
+
+    private List<Integer> openQuestions(QuestionId... questions) throws Exception {
+        return HostJson.MAPPER.readValue(sendOpening(questions).body(), BulkOpenResponse.class).results().stream()
                 .map(BulkOpenResult::status)
                 .toList();
     }
@@ -138,7 +217,8 @@ class BulkOpeningRoutesTest {
                         0,
                         secretMicros,
                         prepare.linkedQuestions().stream()
-                                .anyMatch(id -> !id.roomId().equals(CLOSED)));
+                                .filter(id -> !id.roomId().equals(CLOSED))
+                                .toList());
             case HostRequest.OpenQuestions open
             when !listBlocking(open.questions()).isEmpty() ->
                 new HostReply.WithheldRulings(listBlocking(open.questions()));

@@ -35,6 +35,7 @@ class FencedWritesTest {
                         new HostReply.FencingTokenIssued(new FencingToken(1, tokenCount.getAndIncrement()));
                     case HostRequest.Fenced fenced
                     when fenced.token().writeCount() == 0 -> new HostReply.FencingTokenStale();
+                    case HostRequest.PrepareOpenings _ -> new HostReply.OpeningsPrepared(1, 0, 0);
                     default -> new HostReply.Failure(HostReply.Reason.ROOM_DELETED);
                 });
     }

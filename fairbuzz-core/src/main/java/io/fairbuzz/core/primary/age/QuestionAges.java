@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ public final class QuestionAges {
     /** Drops the clock of a replica that has restarted or has been removed. */
     private static final long MAX_READING_AGE_MICROS = 60_000_000;
 
+    /** A longer head start verifies no win. */
+    private static final long MAX_ANSWER_WINDOW_MICROS = 120_000_000;
+
     private final ReplicaEnvironment environment;
     private final OpeningReadings openingReadings;
     private final ShardState state;
@@ -41,6 +45,9 @@ public final class QuestionAges {
 
     /** The ages of the questions that are ruled but not released. */
     private final Map<String, QuestionAge> withheldAgesByRoom = new HashMap<>();
+
+    /** Precedes the proposal of each room's last question, if that is ruled. In the order of the rulings. */
+    private final SequencedMap<String, Long> ruledOpeningTimesByRoom = new LinkedHashMap<>();
 
     /** Includes the logged readings, so that a new primary has one of each clock before the first packet. */
     private final Map<Long, RemoteReading> readingsByClock = new LinkedHashMap<>();
@@ -82,6 +89,13 @@ public final class QuestionAges {
     /** Returns the age of the room's question that is open, or whose ruling is withheld. */
     public QuestionAge getUnreleasedAge(String roomId, long now) {
         return withheldAgesByRoom.getOrDefault(roomId, getAge(roomId, now));
+    }
+
+    /** Returns a time before the proposal of the room's last question, or null. A ruled one is remembered for the longest answer window. */
+    public @Nullable Long findLastOpeningTime(String roomId, boolean ruled, long now) {
+        return ruled && !withheldAgesByRoom.containsKey(roomId)
+                ? ruledOpeningTimesByRoom.get(roomId)
+                : getUnreleasedAge(roomId, now).openedEarliest();
     }
 
     /** Returns the number of open questions whose age has both bounds. */
@@ -142,6 +156,7 @@ public final class QuestionAges {
             getAge(seat.roomId(), now).promptDelays().removePlayer(seat.playerId());
         } else if (record instanceof LogRecord.Ruling ruling) {
             QuestionAge age = agesByRoom.remove(ruling.roomId());
+            rememberOpeningTime(ruling.roomId(), age == null ? null : age.openedEarliest(), now);
             if (age != null
                     && state.findWithheldRuling(ruling.roomId()) > 0
                     && !state.getWithheldRulings().belongsToShow(ruling.roomId())) {
@@ -155,6 +170,17 @@ public final class QuestionAges {
             withheldAgesByRoom.remove(delete.roomId());
         } else if (record instanceof LogRecord.MarkHistoryLoss) {
             agesByRoom.clear();
+        }
+    }
+
+    private void rememberOpeningTime(String roomId, @Nullable Long openedEarliest, long now) {
+        ruledOpeningTimesByRoom.remove(roomId);
+        while (!ruledOpeningTimesByRoom.isEmpty()
+                && now - ruledOpeningTimesByRoom.firstEntry().getValue() > MAX_ANSWER_WINDOW_MICROS) {
+            ruledOpeningTimesByRoom.pollFirstEntry();
+        }
+        if (openedEarliest != null) {
+            ruledOpeningTimesByRoom.put(roomId, openedEarliest);
         }
     }
 

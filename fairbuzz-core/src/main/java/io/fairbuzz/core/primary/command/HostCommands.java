@@ -43,7 +43,7 @@ public final class HostCommands {
 
     private static final int OPENING_STEP_ROOM_COUNT = 400;
 
-    /** A request's command for one room. {@code writeId} is null if the request has no idempotency key, and {@code reveal} unless it withholds rulings. */
+    /** A request's command for one room. {@code writeId} is null if the request has no idempotency key, and {@code reveal} unless it is a surveyed bulk opening. */
     private record Command(
             HostRequest request,
             @Nullable String writeId,
@@ -110,6 +110,9 @@ public final class HostCommands {
             return;
         }
         HostReply blocking = releaser.findBlockingRulings(request.unwrapCommand());
+        if (blocking == null) {
+            blocking = releaser.refuseForeignClock(request.unwrapCommand());
+        }
         if (blocking != null) {
             reply.accept(blocking);
             return;
@@ -296,7 +299,7 @@ public final class HostCommands {
                         return explainRejection(room, request);
                     }
                     rooms.startRound(room, proposedAt);
-                    if (reveal != null && !settings.awaitsRelease()) {
+                    if (reveal != null && settings.withholding() != null && !settings.awaitsRelease()) {
                         releaser.scheduleRelease(
                                 room.getId(), request.question(), clock.readClock() + settings.answerWindowMicros());
                     }

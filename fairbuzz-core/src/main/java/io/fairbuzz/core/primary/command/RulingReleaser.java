@@ -18,6 +18,7 @@ import io.fairbuzz.core.primary.room.RoomTable;
 import io.fairbuzz.core.timing.HeadStart;
 import io.fairbuzz.core.timing.ServiceClock;
 import io.fairbuzz.core.timing.TimerQueue;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +39,10 @@ final class RulingReleaser {
     private final TimerQueue timers;
     private final QuestionAges ages;
     private final ReplicaEnvironment environment;
+    private final long takeoverAt;
+
+    /** The rooms of bulk openings whose release the host has requested before the end of the answer window. */
+    private final Set<String> deferredRoomIds = new HashSet<>();
 
     RulingReleaser(
             ShardState state,
@@ -54,19 +59,23 @@ final class RulingReleaser {
         this.timers = timers;
         this.ages = ages;
         this.environment = environment;
+        this.takeoverAt = clock.readClock();
     }
 
     /** Takes over from an earlier primary. A question of unknown age is withheld for a whole window from now. */
     void resumeReleases() {
-        long now = clock.readClock();
         state.getWithheldRulings().getQuestionsByRoom().forEach((roomId, question) -> {
             QuestionSettings settings = state.getArchive().findStoredBody(roomId, question);
             if (settings != null && settings.awaitsRelease()) {
                 return;
             }
-            long windowMicros = settings == null ? 0 : settings.answerWindowMicros();
-            scheduleRelease(roomId, question, ages.getUnreleasedAge(roomId, now).openedLatest() + windowMicros);
+            scheduleRelease(roomId, question, findWindowEnd(roomId, settings));
         });
+    }
+
+    private long findWindowEnd(String roomId, @Nullable QuestionSettings settings) {
+        return ages.getUnreleasedAge(roomId, takeoverAt).openedLatest()
+                + (settings == null ? 0 : settings.answerWindowMicros());
     }
 
     void scheduleRelease(String roomId, int question, long releaseAt) {
@@ -104,7 +113,7 @@ final class RulingReleaser {
 
     /** Releases a ruling that awaits the host, and waits for one that its answer window releases. Requires that it exists. */
     void releaseOnRequest(String roomId, int question, Consumer<HostReply> reply) {
-        if (state.getWithheldRulings().awaitsRelease(roomId, question)) {
+        if (state.getWithheldRulings().awaitsRelease(roomId, question) && !deferRelease(roomId, question)) {
             pipeline.proposeRecord(new LogRecord.ReleaseRuling(roomId, question), effective -> {
                 PrimaryRoom room = rooms.findRoom(roomId);
                 if (effective && room != null) {
@@ -118,6 +127,39 @@ final class RulingReleaser {
         } else {
             reply.accept(new HostReply.Created(true));
         }
+    }
+
+    /**
+     * No room knows whether another room of its bulk opening is still open, and each relies on the answer window. So an earlier
+     * release is scheduled for the window's end. Returns whether it is.
+     */
+    private boolean deferRelease(String roomId, int question) {
+        QuestionSettings settings = state.getArchive().findStoredBody(roomId, question);
+        long releaseAt = findWindowEnd(roomId, settings);
+        if (settings == null || settings.findSecretMicros() == null || clock.readClock() >= releaseAt) {
+            return false;
+        }
+        if (deferredRoomIds.add(roomId)) {
+            timers.createTimer(() -> {
+                        deferredRoomIds.remove(roomId);
+                        proposeRelease(roomId, question);
+                    })
+                    .scheduleNoLaterThan(releaseAt);
+        }
+        return true;
+    }
+
+    /**
+     * Returns null unless {@code command} is an opening whose reveal time is on an earlier primary's clock. The reply has a
+     * reading of this clock, with which the API node repeats the opening. It vouches for no secret.
+     */
+    HostReply.@Nullable OpeningsPrepared refuseForeignClock(HostRequest command) {
+        return command instanceof HostRequest.OpenQuestions open
+                        && open.reveal() != null
+                        && open.reveal().clockId() != environment.getClockId()
+                        && environment.getProtocolVersion() >= NodeProtocol.VERSION_6
+                ? new HostReply.OpeningsPrepared(environment.getClockId(), clock.readClock(), 0)
+                : null;
     }
 
     /** The commit proves that no later primary had opened a room when {@code request} arrived. Either reply depends on that. */
@@ -140,7 +182,7 @@ final class RulingReleaser {
                 environment.getClockId(),
                 clock.readClock(),
                 revealAt - arrivedAt,
-                linked.stream().anyMatch(this::isReady));
+                request.linkedQuestions().stream().filter(this::isReady).toList());
     }
 
     /** Returns whether {@code id} is opened, or can open now. */
@@ -173,17 +215,21 @@ final class RulingReleaser {
         if (!linked && (opened == null || !mayBeSameQuestion(opened, asked))) {
             return Long.MAX_VALUE;
         }
-        Long proposedEarliest = ages.getUnreleasedAge(id.roomId(), arrivedAt).openedEarliest();
+        Long proposedEarliest = ages.findLastOpeningTime(id.roomId(), room.getOpenQuestion() == null, arrivedAt);
+        Long secretMicros = opened == null ? null : opened.findSecretMicros();
+        // An opening that withholds nothing needs only the first prompt.
+        int knownQuestion = asked.unwithheldSecretMicros() != null
+                ? room.getLastQuestion()
+                : state.getWithheldRulings().findQuestion(id.roomId());
         if (opened == null
-                || opened.withholding() == null
-                || opened.withholding().secretMicros() == 0
+                || secretMicros == null
+                || secretMicros == 0
                 || proposedEarliest == null
-                || state.getWithheldRulings().findQuestion(id.roomId()) != id.question()) {
+                || knownQuestion != id.question()) {
             return arrivedAt;
         }
         return proposedEarliest
-                - HeadStart.computeMicros(
-                        opened.answerWindowMicros(), opened.withholding().secretMicros())
+                - HeadStart.computeMicros(opened.answerWindowMicros(), secretMicros)
                 + Math.min(opened.answerWindowMicros(), asked.answerWindowMicros());
     }
 

@@ -10,10 +10,12 @@ import io.fairbuzz.core.model.Answer;
 import io.fairbuzz.core.model.AnswerEvidence;
 import io.fairbuzz.core.model.JudgedAnswer;
 import io.fairbuzz.core.model.PlayerResult;
+import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RefusalReason;
 import io.fairbuzz.core.primary.commit.CommitPipeline;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.primary.roster.Attachment;
+import io.fairbuzz.core.round.Round;
 import io.fairbuzz.core.stream.GatewayMessage;
 import io.fairbuzz.core.timing.AnswerContext;
 import io.fairbuzz.core.timing.QuestionAge;
@@ -29,6 +31,12 @@ final class ClosedQuestions {
     private final CommitPipeline pipeline;
     private final ReplicaEnvironment environment;
 
+    /** The last question that this instance has seen ruled, or 0. */
+    private int lastQuestion;
+
+    /** Its {@link Round#findEarliestReveal}. */
+    private long lastRevealAt;
+
     ClosedQuestions(Room committed, ShardState state, CommitPipeline pipeline, ReplicaEnvironment environment) {
         this.roomId = committed.getId();
 
@@ -37,8 +45,13 @@ final class ClosedQuestions {
         this.environment = environment;
     }
 
+    void recordRuling(Round round) {
+        lastQuestion = round.getCommitted().getNumber();
+        lastRevealAt = round.findEarliestReveal();
+    }
+
     /** Replies, and logs a first late answer as evidence. Requires that the records proposed before the answer arrived are committed. */
-    void receiveAnswer(String playerId, Attachment attachment, GatewayMessage.SubmitAnswer message) {
+    void receiveAnswer(String playerId, Attachment attachment, GatewayMessage.SubmitAnswer message, long now) {
         Archive archive = state.getArchive();
         RulingHeader header = archive.findRuling(roomId, message.question());
         if (header == null) {
@@ -58,7 +71,7 @@ final class ClosedQuestions {
                 message.answer(),
                 refusal,
                 evidence,
-                false,
+                mayFollowReveal(header, now),
                 message.timing().collectDisturbances(context, environment.getProtocolVersion()));
         pipeline.proposeRecord(new LogRecord.BindAnswer(roomId, message.question(), playerId, judged), effective -> {
             attachment.sendReply(message.submissionId(), refusal);
@@ -70,6 +83,16 @@ final class ClosedQuestions {
                 }
             }
         });
+    }
+
+    private boolean mayFollowReveal(RulingHeader header, long now) {
+        if (header.summary().question() == lastQuestion) {
+            return now >= lastRevealAt;
+        }
+        QuestionSettings settings = state.getArchive().findQuestionBody(header);
+        return settings != null
+                && settings.withholding() != null
+                && settings.withholding().isBulkOpening();
     }
 
     private static @Nullable RefusalReason judgeAnswer(@Nullable PlayerResult result, Answer answer) {

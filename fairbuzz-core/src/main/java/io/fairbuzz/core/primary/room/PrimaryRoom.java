@@ -334,7 +334,7 @@ public final class PrimaryRoom {
                 if (collecting != null) {
                     collecting.receiveAnswer(player, attachment, answer, now);
                 } else {
-                    pipeline.runAfterCommit(() -> closedQuestions.receiveAnswer(player.id, attachment, answer));
+                    pipeline.runAfterCommit(() -> closedQuestions.receiveAnswer(player.id, attachment, answer, now));
                 }
             }
             case GatewayMessage.SubmitPass pass -> {
@@ -590,6 +590,7 @@ public final class PrimaryRoom {
         if (replay.wasJudgedWhileOpen(question)) {
             judgedQuestions.add(question);
         }
+        closedQuestions.recordRuling(requireNonNull(driver).round);
         driver = null;
         roster.wallTimeLimit = null;
         roster.windowEndsAt = Long.MIN_VALUE;

@@ -48,19 +48,28 @@ public final class RevealBound {
     private record Survey(
             long startedAt, Map<Integer, CompletableFuture<Report>> reportsByShard, CompletableFuture<Long> result) {}
 
+    /**
+     * @param ready the linked questions that are opened, or can open
+     * @param awaitedRulings the withheld rulings that linked questions wait for
+     * @param mayFollowOpening whether a named room has the question, or a shard could not deny that
+     */
+    record Links(Set<QuestionId> ready, List<QuestionId> awaitedRulings, boolean mayFollowOpening) {}
+
     private final Map<Integer, PrepareOpenings> requestsByShard;
     private final BiFunction<Integer, PrepareOpenings, CompletableFuture<HostReply>> callShard;
-    private final long knownEarliestAt;
+    private long knownEarliestAt;
     private final Map<Integer, CompletableFuture<Report>> firstReportsByShard;
 
     /** The rulings that named rooms waited for in any survey. */
     private final Set<QuestionId> withheldRulings = ConcurrentHashMap.newKeySet();
 
+    private final Set<QuestionId> readyLinks = ConcurrentHashMap.newKeySet();
+
     /** The latest result of all surveys so far. */
     private CompletableFuture<Long> surveyedEarliestAt;
 
     private boolean hasOpenedRoom;
-    private volatile boolean hasReadyLink;
+    private volatile boolean hasEarlierOpening;
 
     /**
      * Starts the first survey.
@@ -97,15 +106,26 @@ public final class RevealBound {
                 shard, Objects.requireNonNull(requestsByShard.get(shard)).retainQuestions(_ -> false)));
     }
 
-    /** Returns the withheld rulings that the {@code linked} questions wait for, once the survey has ended, or none if one of them is ready. */
-    public CompletableFuture<List<QuestionId>> listRulingsUnlessLinkIsReady(List<QuestionId> linked) {
+    /** Returns the time on the clock of a primary that has just refused an opening with {@code reply}. */
+    CompletableFuture<RevealTime> convertForSuccessor(HostReply.OpeningsPrepared reply) {
+        return convertEarliestTime(completedFuture(createReport(reply, readClock())));
+    }
+
+    /** Returns what the surveys have learned of the {@code linked} questions, once the first has ended. */
+    CompletableFuture<Links> describeLinks(List<QuestionId> linked) {
         return getEarliestTime()
-                .thenApply(_ -> hasReadyLink
-                        ? List.of()
-                        : linked.stream()
+                .thenApply(time -> new Links(
+                        Set.copyOf(readyLinks),
+                        linked.stream()
                                 .map(id -> new QuestionId(id.roomId(), id.question() - 1))
                                 .filter(withheldRulings::contains)
-                                .toList());
+                                .toList(),
+                        hasEarlierOpening || time <= readClock()));
+    }
+
+    /** Call before any opening, if another room may have the question although no survey can show that. */
+    synchronized void assumeReveal() {
+        knownEarliestAt = Math.min(knownEarliestAt, readClock());
     }
 
     /** Call when a room has the question. No later survey can then have a later result. */
@@ -114,7 +134,8 @@ public final class RevealBound {
     }
 
     public synchronized CompletableFuture<Long> getEarliestTime() {
-        return surveyedEarliestAt.thenApply(time -> Math.min(time, knownEarliestAt));
+        long maxTime = knownEarliestAt;
+        return surveyedEarliestAt.thenApply(time -> Math.min(time, maxTime));
     }
 
     private CompletableFuture<RevealTime> convertEarliestTime(CompletableFuture<Report> pendingReport) {
@@ -163,14 +184,19 @@ public final class RevealBound {
                 return requestReport(shard, request.retainQuestions(id -> !blocked.contains(id)), firstSentAt);
             }
             HostReply.OpeningsPrepared prepared = (HostReply.OpeningsPrepared) reply;
-            if (prepared.hasReadyLink()) {
-                hasReadyLink = true;
+            readyLinks.addAll(prepared.readyLinks());
+            if (prepared.secretMicros() < request.settings().answerWindowMicros()) {
+                hasEarlierOpening = true;
             }
-            return completedFuture(new Report(
-                    prepared.clockId(),
-                    new RemoteReading(prepared.reading(), readClock()),
-                    new RemoteReading(firstSentAt, 0).getMinReading(prepared.secretMicros())));
+            return completedFuture(createReport(prepared, firstSentAt));
         });
+    }
+
+    private static Report createReport(HostReply.OpeningsPrepared reply, long sentAt) {
+        return new Report(
+                reply.clockId(),
+                new RemoteReading(reply.reading(), readClock()),
+                new RemoteReading(sentAt, 0).getMinReading(reply.secretMicros()));
     }
 
     private static boolean isPermanent(@Nullable Throwable failure) {

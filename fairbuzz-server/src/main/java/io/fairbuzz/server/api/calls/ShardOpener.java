@@ -1,5 +1,6 @@
 package io.fairbuzz.server.api.calls;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fairbuzz.core.host.HostReply;
@@ -39,7 +40,7 @@ public final class ShardOpener {
     /**
      * Must be called with the request's {@link Cancellation} as the current one.
      *
-     * @param bound null if the rulings are not withheld
+     * @param bound null if the cluster's protocol version has no survey for this opening
      * @param results receives the result of each room; must be thread-safe
      * @param startNanos when the request's wait for releases started
      */
@@ -89,6 +90,11 @@ public final class ShardOpener {
                                 .filter(id -> !blocked.contains(id))
                                 .toList();
                         return others.isEmpty() ? completedFuture(null) : sendOpenings(others, reveal);
+                    }
+                    if (reply instanceof HostReply.OpeningsPrepared successor) {
+                        return requireNonNull(bound)
+                                .convertForSuccessor(successor)
+                                .thenCompose(converted -> sendOpenings(questions, converted));
                     }
                     List<HostReply> replies = ((HostReply.Replies) reply).replies();
                     for (int index = 0; index < questions.size(); index++) {

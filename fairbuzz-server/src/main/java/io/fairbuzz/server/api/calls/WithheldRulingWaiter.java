@@ -34,6 +34,8 @@ public record WithheldRulingWaiter(
     /** A poll awaits the oldest of several questions, but one with a shorter window can be released sooner. */
     private static final long MAX_POLL_MILLIS = 200;
 
+    private static final long RELEASE_RESEND_MILLIS = 1000;
+
     /** Waits up to {@code waitMillis} for the release of {@code id}, and returns whether its ruling is still withheld. */
     CompletableFuture<Boolean> isWithheld(QuestionId id, long waitMillis) {
         return readWithheld(RoomIds.parseShard(id.roomId()), new HostRequest.GetWithheldRulings(id, (int)
@@ -58,6 +60,23 @@ public record WithheldRulingWaiter(
                         ? requireAnyRelease(blocking, cancellation, startNanos)
                                 .thenCompose(_ -> sendAfterReleases(command, cancellation, startNanos))
                         : completedFuture(reply));
+    }
+
+    /** Sends the host's {@code release} until it has taken effect. A primary that defers it may fail, and its successor must get it again. */
+    public CompletableFuture<Void> repeatRelease(
+            Supplier<CompletableFuture<HostReply>> release, Cancellation cancellation, long startNanos) {
+        return cancellation.callAsCurrent(release).thenCompose(reply -> {
+            if (!(reply instanceof HostReply.WithheldRulings(List<QuestionId> withheld))) {
+                return completedFuture(null);
+            }
+            if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= MAX_WRITE_WAIT_MILLIS) {
+                throw createTimeoutError(withheld.getFirst());
+            }
+            return cancellation
+                    .registerFuture(isWithheld(withheld.getFirst(), RELEASE_RESEND_MILLIS))
+                    .thenCompose(_ -> cancellation.confirmAuthorized())
+                    .thenCompose(_ -> repeatRelease(release, cancellation, startNanos));
+        });
     }
 
     /** Like {@link #awaitAnyRelease}, for {@code questions} of any shards. Fails instead of returning none. */
@@ -131,9 +150,14 @@ public record WithheldRulingWaiter(
                         + " is withheld until its answer window has passed; the request is safe to retry");
     }
 
+    /** Only a confirmed cluster map proves that no ruling can be withheld, and only that causes {@code upgrade_incomplete}. */
     private CompletableFuture<List<QuestionId>> readWithheld(int shard, HostRequest.GetWithheldRulings request) {
-        return isSupported.getAsBoolean()
-                ? callShard.apply(shard, request).thenApply(reply -> ((HostReply.WithheldRulings) reply).questions())
-                : completedFuture(List.of());
+        return callShard
+                .apply(shard, request)
+                .thenApply(reply -> ((HostReply.WithheldRulings) reply).questions())
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ApiException rejection
+                                && rejection.getCode() == ErrorCode.UPGRADE_INCOMPLETE
+                        ? completedFuture(List.of())
+                        : CompletableFuture.failedFuture(failure));
     }
 }
