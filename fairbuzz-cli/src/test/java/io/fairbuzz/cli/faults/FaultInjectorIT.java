@@ -106,7 +106,8 @@ class FaultInjectorIT {
     }
 
     private FaultInjector createInjector(Fault fault) throws Exception {
-        return FaultInjector.create(cluster.launcher().getManifestFile(), List.of(fault), Regions.NONE, 1, _ -> {});
+        return FaultInjector.create(
+                cluster.launcher().getManifestFile(), null, List.of(fault), Regions.NONE, 1, _ -> {});
     }
 
     private void startInjector(FaultInjector injector) {

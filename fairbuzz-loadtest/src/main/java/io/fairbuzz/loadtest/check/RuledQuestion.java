@@ -27,10 +27,21 @@ record RuledQuestion(
         long closedAt = LongStream.of(record.ruledAt, room.findFirstRulingReadAt(record.round))
                 .filter(readAt -> readAt != 0)
                 .min()
-                .orElse(record.openedAt + rules.windowMicros() + room.maxLinkDelayUs);
+                .orElseGet(() -> estimateCloseTime(room, record, ruling, rules));
         // The reply to the opening can follow the ruling.
         promptedAt = Math.min(promptedAt, closedAt - 1);
         return new RuledQuestion(room, record, ruling, rules, Math.max(record.sentAt, promptedAt), closedAt);
+    }
+
+    /** For a ruling that nobody read during the run. The opening of the next question is then the only proof of an early limit. */
+    private static long estimateCloseTime(RoomHistory room, QuestionRecord record, Ruling ruling, QuestionRules rules) {
+        if (!"time_limit".equals(ruling.closeReason())) {
+            return record.openedAt + rules.windowMicros() + room.maxLinkDelayUs;
+        }
+        return room.questions.stream()
+                .filter(later -> later.round > record.round && later.openedAt != 0)
+                .mapToLong(later -> later.openedAt)
+                .reduce(record.sentAt + MIN_WALL_TIME_LIMIT_MICROS, Math::min);
     }
 
     private static long findFirstPromptTime(RoomHistory room, int question, long maxTime) {

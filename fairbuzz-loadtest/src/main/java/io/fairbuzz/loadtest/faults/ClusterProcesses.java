@@ -4,6 +4,9 @@ import io.fairbuzz.loadtest.link.Endpoints;
 import io.fairbuzz.protocol.cluster.ClusterManifest;
 import io.fairbuzz.protocol.cluster.ClusterManifest.NodeEntry;
 import io.fairbuzz.protocol.host.HostJson;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** The node processes of a local cluster. Keeps each {@code pid} in the manifest current. Thread-safe. */
 public final class ClusterProcesses implements AutoCloseable {
@@ -26,17 +30,36 @@ public final class ClusterProcesses implements AutoCloseable {
     private final List<NodeEntry> manifestEntries;
     private final String apiKey;
     private final List<NodeProcess> nodes;
-    private final HttpClient httpClient =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final @Nullable String manifestCaFile;
+    private final HttpClient httpClient;
 
     public ClusterProcesses(Path manifestPath) throws IOException {
+        this(manifestPath, null);
+    }
+
+    /** {@code trustedCertificatesFile} holds PEM certificates for TLS; null selects those of the manifest. */
+    ClusterProcesses(Path manifestPath, @Nullable Path trustedCertificatesFile) throws IOException {
         this.manifestPath = manifestPath.toAbsolutePath();
         ClusterManifest manifest = ClusterManifest.readFile(manifestPath);
         this.manifestEntries = new ArrayList<>(manifest.nodes());
         this.apiKey = manifest.apiKey();
+        this.manifestCaFile = manifest.caFile();
+        this.httpClient = createHttpClient(manifest.selectCaFile(trustedCertificatesFile));
         this.nodes = manifest.nodes().stream()
                 .map(entry -> new NodeProcess(entry, pid -> storePid(entry.nodeId(), pid)))
                 .toList();
+    }
+
+    private static HttpClient createHttpClient(@Nullable Path caFile) throws IOException {
+        HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+        if (caFile != null) {
+            JdkSslContext context = (JdkSslContext) SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(caFile.toFile())
+                    .build();
+            builder.sslContext(context.context());
+        }
+        return builder.build();
     }
 
     public List<NodeProcess> getNodes() {
@@ -141,7 +164,7 @@ public final class ClusterProcesses implements AutoCloseable {
                 ? new NodeEntry(nodeId, pid, entry.httpUrl(), entry.dataDir(), entry.command())
                 : entry);
         try {
-            new ClusterManifest(apiKey, manifestEntries).writeFile(manifestPath);
+            new ClusterManifest(apiKey, manifestEntries, manifestCaFile).writeFile(manifestPath);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot store pid=" + pid + " in " + manifestPath, e);
         }

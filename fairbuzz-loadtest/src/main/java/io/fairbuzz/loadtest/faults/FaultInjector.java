@@ -70,9 +70,14 @@ public final class FaultInjector implements Closeable {
 
     /** Prepares the cluster. For a partition or for {@code regions}, this restarts the nodes behind proxies. */
     public static FaultInjector create(
-            Path manifestPath, List<Fault> faults, Regions regions, long seed, Consumer<String> progress)
+            Path manifestPath,
+            @Nullable Path trustedCertificatesFile,
+            List<Fault> faults,
+            Regions regions,
+            long seed,
+            Consumer<String> progress)
             throws IOException, InterruptedException {
-        ClusterProcesses cluster = new ClusterProcesses(manifestPath);
+        ClusterProcesses cluster = new ClusterProcesses(manifestPath, trustedCertificatesFile);
         cluster.waitUntilReady(cluster.getNodes());
         FaultInjector injector = new FaultInjector(cluster, faults, regions, seed, progress);
         if (injector.usesProxies) {

@@ -45,7 +45,12 @@ public record Coordinator(
         try (FaultInjector injector = workload.faults().isEmpty() && !workload.hasRegions()
                         ? null
                         : FaultInjector.create(
-                                manifestFile, workload.faults(), workload.regions(), workload.seed(), log);
+                                manifestFile,
+                                trustedCertificatesFile,
+                                workload.faults(),
+                                workload.regions(),
+                                workload.seed(),
+                                log);
                 WorkerProcesses workers =
                         new WorkerProcesses(injector == null ? _ -> {} : injector::onFirstRuling, log)) {
             List<String> roomIds = joinPlayers(workers);

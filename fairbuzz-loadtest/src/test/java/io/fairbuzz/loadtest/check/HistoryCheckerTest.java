@@ -346,6 +346,20 @@ class HistoryCheckerTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"20, 0", "78, 1"})
+    void wallTimeLimitThatNobodyReadIsEarlyOnlyIfTheNextQuestionShowsIt(int nextOpeningSeconds, int expectedCount) {
+        fixture.closeReason = "time_limit";
+        fixture.room.players.clear();
+        fixture.publishRuling();
+        QuestionRecord next = new QuestionRecord();
+        next.round = 2;
+        next.openedAt = START_AT + nextOpeningSeconds * 1_000_000L;
+        fixture.room.questions.add(next);
+
+        assertThat(checkHistory("").wallTimeLimitCount).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
     @CsvSource({"deadline, 1", "time_limit, 0"})
     void missedPromptIsAnEligibleRefusalUnlessTheRulingReportsTheLimit(String closeReason, int expectedCount) {
         fixture.getPlayer("a").rounds.clear();
