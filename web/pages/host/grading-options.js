@@ -4,7 +4,9 @@ import { getAnswerKey } from './answer-key.js';
 import { isAccepted } from './evidence-text.js';
 /** @import { PlayerAnswer, QuestionState } from '../../host-client/index.js' */
 
-/** @typedef {{text: string, isInKey: boolean, isCorrect: boolean, playerIds: string[]}} GradingOption */
+/** @typedef {{text: string, isInKey: boolean, isCorrect: boolean, playerIds: string[], spellings: Set<string>}} GradingOption */
+
+const MAX_LISTED_PLAYER_COUNT = 1000;
 
 /** @type {Record<string, string>} The letters without a decomposition that the server replaces. */
 const PLAIN_LETTERS = { ø: 'o', ł: 'l', đ: 'd', ħ: 'h', æ: 'ae', œ: 'oe' };
@@ -21,7 +23,14 @@ export function listOptions(state, answers) {
   const optionsByKey = new Map();
   const getOption = (/** @type {string} */ text) => {
     const key = createOptionKey(text, grading);
-    const option = optionsByKey.get(key) ?? { text, isInKey: false, isCorrect: false, playerIds: [] };
+    const option = optionsByKey.get(key) ?? {
+      text,
+      isInKey: false,
+      isCorrect: false,
+      playerIds: [],
+      spellings: new Set(),
+    };
+    option.spellings.add(text);
     optionsByKey.set(key, option);
     return option;
   };
@@ -40,6 +49,7 @@ export function listOptions(state, answers) {
  * @param {QuestionState} state
  * @param {(GradingOption & {isChecked: boolean})[]} options
  * @param {string[]} unlistedAnswers Further correct answers.
+ * @returns {{grading?: 'exact', correct_choices: string[], correct_players: string[], incorrect_players: string[]}}
  */
 export function createAnswerKey(state, options, unlistedAnswers) {
   const { grading, correctPlayers, incorrectPlayers } = getAnswerKey(state);
@@ -61,14 +71,25 @@ export function createAnswerKey(state, options, unlistedAnswers) {
     (option) => grading !== 'exact' && !correctOptions.includes(option) && mayEqualCorrectChoice(option.text),
   );
   const acceptedIds = new Set(correctOptions.flatMap(({ isCorrect, playerIds }) => (isCorrect ? [] : playerIds)));
-  const rejectedIds = [
-    ...incorrectPlayers.filter((playerId) => grading === 'exact' || !acceptedIds.has(playerId)),
+  const overriddenIds = incorrectPlayers.filter((playerId) => grading === 'exact' || !acceptedIds.has(playerId));
+  const rejectedIds = new Set([
+    ...overriddenIds,
     ...rejectedOptions.flatMap(({ playerIds }) => playerIds).filter((playerId) => !correctPlayers.includes(playerId)),
-  ];
+  ]);
+  if (rejectedIds.size > MAX_LISTED_PLAYER_COUNT) {
+    // `exact` grading equates nothing, but needs every accepted spelling.
+    const spellings = new Set([...unlistedAnswers, ...correctOptions.flatMap((option) => [...option.spellings])]);
+    return {
+      grading: 'exact',
+      correct_choices: [...spellings],
+      correct_players: correctPlayers,
+      incorrect_players: overriddenIds,
+    };
+  }
   return {
     correct_choices: correctChoices,
     correct_players: correctPlayers,
-    incorrect_players: [...new Set(rejectedIds)],
+    incorrect_players: [...rejectedIds],
   };
 }
 

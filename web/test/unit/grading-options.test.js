@@ -78,3 +78,12 @@ test('players of a wrong ASCII answer that differs only in punctuation are not l
   ];
   assert.deepEqual(gradeAnswers(createState({ grading: 'host' }), choices, { '-5': true }), [['-5'], []]);
 });
+
+test('grades exactly if over 1,000 players typed a rejected spelling that the server equates', () => {
+  /** @type {[string, boolean][]} */
+  const choices = [['año', false], ['AÑO ', false], ...Array(1001).fill(['ano', false])];
+
+  const key = gradeAnswers(createState({ grading: 'host' }), choices, { año: true });
+
+  assert.deepEqual(key, [['año', 'AÑO '], []]);
+});

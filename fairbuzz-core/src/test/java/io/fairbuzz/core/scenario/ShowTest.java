@@ -25,6 +25,8 @@ import io.fairbuzz.core.model.Grading;
 import io.fairbuzz.core.model.PlayerStatus;
 import io.fairbuzz.core.model.QuestionSettings;
 import io.fairbuzz.core.model.RankingEntry;
+import io.fairbuzz.core.model.ShowDefinition;
+import io.fairbuzz.core.model.ShowLink;
 import io.fairbuzz.core.model.ShowNotice;
 import io.fairbuzz.core.model.Withholding;
 import io.fairbuzz.core.show.PartReply;
@@ -337,6 +339,29 @@ class ShowTest {
         show.scheduleQuestion(createSettings(2, false, 0, 1));
         assertThat(ana.prompt.question()).isEqualTo(2);
         assertThat(ana.eligible).isTrue();
+    }
+
+    /** Each show looks at a busy room every 20 ms, so the delays cover both orders. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 10, 15})
+    void laterShowDoesNotTakeABusyRoomFromAnEarlierOne(int delayMillis) {
+        String laterShowId = "s0-fedcba9876543210";
+        show.submitRequest(
+                new HostRequest.CreateShow(new ShowDefinition(laterShowId, show.roomIds, 0), RoomMetadata.NONE));
+        shard.openQuestion(1, 2000);
+        show.openQuestion(1, false);
+        show.scheduleQuestion(createSettings(1, false, 0, 0)
+                .withWithholding(Withholding.createForShow(new ShowLink(laterShowId, 1, false, 0, 0))));
+        shard.advanceMillis(300 + delayMillis);
+        show.sendAnswer(ana, 300, null);
+
+        for (String showId : List.of(SHOW, laterShowId)) {
+            shard.advanceMillis(500);
+            answerAll("a", "a", "a");
+            assertThat(ben.ruling).isNotNull();
+            assertThat(ben.ruling.show().showId()).isEqualTo(showId);
+            assertThat(ben.ruling.summary().winner()).isNotNull();
+        }
     }
 
     @Test

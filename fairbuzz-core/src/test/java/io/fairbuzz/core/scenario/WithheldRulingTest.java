@@ -101,6 +101,22 @@ class WithheldRulingTest {
         assertThat(ana.frames).endsWith("ruling 1 winner=null UNRANKED", "outcome 1 count=1");
     }
 
+    @Test
+    void questionThatIsVoidedWhileOpenTellsNoPlayerTheirGrade() {
+        shard.openQuestion(1, settings);
+        shard.advanceMillis(300);
+        sendAnswer(ana, 300);
+        shard.advanceMillis(150);
+        shard.judgeQuestion(null);
+        shard.advanceMillis(100);
+        TestConnection reloaded = shard.joinPlayer(shard.gatewayB, "ana", "session-2");
+
+        for (TestConnection connection : List.of(ana, reloaded)) {
+            assertThat(connection.outcome.choice()).isEqualTo("secret");
+            assertThat(connection.outcome.correct()).isNull();
+        }
+    }
+
     static Stream<Named<Consumer<ShardFixture>>> listTakeovers() {
         return Stream.of(
                 Named.of("failover", ShardFixture::failOver),

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ final class PartRound {
     private final ShowLink link;
     private final Set<String> excludedPlayers;
     private final @Nullable Set<String> allowedPlayers;
+    private final Predicate<String> isReservedEarlier;
     private final long busyDeadline;
     private final TimerQueue.Timer stepTimer;
     private final TimerQueue.Timer busyTimer;
@@ -80,7 +82,9 @@ final class PartRound {
     private CloseEvidence.@Nullable Reason stopReason;
     private @Nullable Consumer<PartSeal> onSealed;
 
-    PartRound(Context context, ShowPart part, QuestionSettings settings) {
+    /** {@code isReservedEarlier} tells whether an earlier round awaits a room. */
+    PartRound(Context context, ShowPart part, QuestionSettings settings, Predicate<String> isReservedEarlier) {
+        this.isReservedEarlier = isReservedEarlier;
         this.context = context;
         this.state = context.state();
         this.part = part;
@@ -198,7 +202,9 @@ final class PartRound {
             skipRoom(room, room.isClosed() ? CloseEvidence.Reason.ALL_RESPONDED : CloseEvidence.Reason.TIME_LIMIT);
         } else if (room.isClosed()) {
             skipRoom(room, CloseEvidence.Reason.ALL_RESPONDED);
-        } else if (room.getOpenQuestion() == null && state.getWithheldRulings().findQuestion(room.getId()) == 0) {
+        } else if (room.getOpenQuestion() == null
+                && state.getWithheldRulings().findQuestion(room.getId()) == 0
+                && !isReservedEarlier.test(room.getId())) {
             openQuestion(room);
         } else if (stopReason != null) {
             skipRoom(room, stopReason);

@@ -18,6 +18,7 @@ import io.fairbuzz.core.show.ShowRooms;
 import io.fairbuzz.core.timing.TimerQueue;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,8 +32,8 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
 
     private final PartRound.Context context;
 
-    /** By the show's ID and question number. */
-    private final Map<QuestionId, PartRound> rounds = new HashMap<>();
+    /** By the show's ID and question number, in the order of their arrival. */
+    private final Map<QuestionId, PartRound> rounds = new LinkedHashMap<>();
 
     private final Map<QuestionId, Long> expiryTimes = new HashMap<>();
     private final TimerQueue.Timer expiryTimer;
@@ -61,13 +62,20 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
         long expiresAt = context.clock().readClock() + ROUND_EXPIRY_MICROS;
         expiryTimes.put(id, expiresAt);
         expiryTimer.scheduleNoLaterThan(expiresAt);
-        rounds.computeIfAbsent(id, _ -> new PartRound(context, part, settings))
+        rounds.computeIfAbsent(id, _ -> new PartRound(context, part, settings, roomId -> isReservedBefore(id, roomId)))
                 .sealRooms(firstPromptEarliest, stopReason, onSealed);
     }
 
     /** Returns whether a show's question is open in the room, or is the room's next one. */
     boolean isRoomReserved(String roomId) {
         return rounds.values().stream().anyMatch(round -> round.awaitsRoom(roomId));
+    }
+
+    /** Shows get a room in the order of their arrival, or each could hold a room that the other awaits. */
+    private boolean isReservedBefore(QuestionId id, String roomId) {
+        return rounds.entrySet().stream()
+                .takeWhile(entry -> !entry.getKey().equals(id))
+                .anyMatch(entry -> entry.getValue().awaitsRoom(roomId));
     }
 
     @Override

@@ -81,10 +81,9 @@ record ShowFrames(
         PlayerOutcome graded = nearestGrader == null || roomOutcome.correct() == null
                 ? roomOutcome
                 : roomOutcome.withCorrect(nearestGrader.acceptsChoice(roomOutcome.choice()));
-        return (hidesGrading() ? roomOutcome.withCorrect(null) : graded)
-                .withRanks(
-                        position <= verdict.ruling().summary().rankedCount() ? position : 0,
-                        roomVisible ? roomOutcome.rank() : 0);
+        return graded.withRanks(
+                position <= verdict.ruling().summary().rankedCount() ? position : 0,
+                roomVisible ? roomOutcome.rank() : 0);
     }
 
     /** The room has graded its answers, but the show ranks nobody, and the host may ask the question again. */
