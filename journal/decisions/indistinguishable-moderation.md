@@ -14,4 +14,4 @@ Release 0.4.0 listed these as known issues. In each, two histories give the deci
 [on the bot](../bugs/disqualified-bot-leaves-no-winner.md), [the erased late winner](../bugs/erased-late-winner.md), [the spectator](../bugs/replay-after-removal.md)
 and [certificates](../bugs/superseded-certificate.md).
 
-A leave without a working connection stays a known issue. It costs a wait and a seat, never a result, and a new message could fix it.
+A leave without any connection stays a known issue. It costs a wait and a seat, never a result, and a new message could fix it.

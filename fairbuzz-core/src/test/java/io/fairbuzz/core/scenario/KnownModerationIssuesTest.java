@@ -11,7 +11,6 @@ import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.LogEntry;
 import io.fairbuzz.core.log.LogRecord;
-import io.fairbuzz.core.log.ShardState;
 import io.fairbuzz.core.model.QuestionSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,18 +55,6 @@ class KnownModerationIssuesTest {
 
         assertThat(reply).isCompletedWithValue(new HostReply.Failure(HostReply.Reason.QUESTION_OUT_OF_ORDER));
         assertThat(records).isNotEmpty().noneMatch(LogRecord.OpenQuestion.class::isInstance);
-    }
-
-    /** A leave counts only on the last connection, and the dead one then ends as a loss. */
-    @Test
-    void leaveBesideADeadConnectionGivesUpTheSeat() {
-        TestConnection dead = shard.joinPlayer(shard.gatewayA, "ana");
-        dead.silent = true;
-        shard.joinPlayer(shard.gatewayB, "ana").session.onClosed(true);
-        shard.advanceMillis(20_000);
-
-        expectFailure(() -> assertThat(new ShardState(new Archive(shard.copySnapshot())).hasSeat(ROOM, "ana"))
-                .isFalse());
     }
 
     /** The erasure removes the only link between the player ID and the late answer. */

@@ -218,6 +218,44 @@ class RemovalReplayTest {
         assertThat(reconnected.frames).containsExactly(removes ? "close REMOVED" : "welcome");
     }
 
+    @ParameterizedTest
+    @CsvSource({"main, false", "standby, false", "bare 1000, true", "reconnect, true"})
+    void leaveBesideADeadConnectionGivesUpTheSeat(String variant, boolean keepsSeat) {
+        ShardFixture shard = new ShardFixture();
+        TestConnection dead = shard.joinPlayer(shard.gatewayA, "ana");
+        dead.silent = true;
+        TestConnection other = variant.equals("standby")
+                ? shard.joinStandby(shard.gatewayB, "ana")
+                : shard.joinPlayer(shard.gatewayB, "ana");
+        if (variant.equals("bare 1000")) {
+            other.session.onNormalClose();
+        } else {
+            other.session.onClosed(true);
+        }
+        if (variant.equals("reconnect")) {
+            shard.joinPlayer(shard.gatewayB, "ana").session.onClosed(false);
+        }
+        shard.advanceMillis(20_000);
+
+        assertThat(new ShardState(new Archive(shard.copySnapshot())).hasSeat(ROOM, "ana"))
+                .isEqualTo(keepsSeat);
+    }
+
+    @Test
+    void answerCountsAlthoughALeaveOnAnotherConnectionOvertakesIt() {
+        ShardFixture shard = new ShardFixture();
+        TestConnection slow = shard.joinPlayer(shard.gatewayA, "ana");
+        TestConnection fast = shard.joinPlayer(shard.gatewayB, "ana");
+        shard.openQuestion(1, 5_000);
+        shard.advanceMillis(300);
+        fast.session.onClosed(true);
+        shard.advanceMillis(300);
+        slow.sendAnswer(250);
+        shard.advanceMillis(500);
+
+        assertThat(slow.frames).contains("ruling 1 winner=ana RANKED");
+    }
+
     private static void disconnectNewSession(ShardFixture shard, String sessionId) {
         TestConnection connection = shard.joinPlayer(shard.gatewayA, "ana", sessionId);
         shard.advanceMillis(200);
