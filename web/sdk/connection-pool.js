@@ -63,6 +63,8 @@ export class ConnectionPool {
   closeReason = '';
   /** @type {Connection[]} The main connections, oldest first. Replaced, not mutated, so a loop may discard its elements. */
   #connections = [];
+  /** @type {{connection: Connection, atMs: number} | undefined} On the oldest healthy connection, since the last dial or promotion. */
+  #firstRuling;
   #endpoints;
   #standby;
   #standbyMode;
@@ -236,6 +238,7 @@ export class ConnectionPool {
   #promoteStandby(standby) {
     this.#standby.releaseConnection();
     this.#clearPings();
+    this.#firstRuling = undefined;
     this.#connections = [...this.#connections, standby];
     standby.promote(this.#connectionListener);
     this.#listener.onPromotion();
@@ -341,6 +344,7 @@ export class ConnectionPool {
    */
   #openConnection(endpoint, timeoutMs) {
     this.#clearPings();
+    this.#firstRuling = undefined;
     const connection = new Connection(endpoint, timeoutMs, this.#prober, this.#connectionListener);
     this.#connections = [...this.#connections, connection];
   }
@@ -367,6 +371,7 @@ export class ConnectionPool {
     if (!this.isStopped) this.#listener.onMessage(message, connection);
     if (!this.#listener.isSettled()) this.#clearPings();
     else if (message.type === 'ping') this.#closeSurplusConnections(connection);
+    if (message.type === 'ruling') this.#recordRuling(connection);
     this.#applyPolicy();
   }
 
@@ -481,7 +486,25 @@ export class ConnectionPool {
    */
   #closeSurplusConnections(connection) {
     connection.firstPingAtMs = Math.min(connection.firstPingAtMs, performance.now());
-    if (performance.now() - connection.firstPingAtMs < MIN_PROOF_INTERVAL_MS) return;
+    this.#keepIfProven(connection, connection.firstPingAtMs);
+  }
+
+  /**
+   * Two rulings replace the pings, because questions can follow each other without a pause.
+   * @param {Connection} connection
+   */
+  #recordRuling(connection) {
+    if (connection !== this.#listHealthyConnections()[0]) return;
+    if (this.#firstRuling?.connection !== connection) this.#firstRuling = { connection, atMs: performance.now() };
+    if (this.#listener.isSettled()) this.#keepIfProven(connection, this.#firstRuling.atMs);
+  }
+
+  /**
+   * @param {Connection} connection
+   * @param {number} firstFrameAtMs
+   */
+  #keepIfProven(connection, firstFrameAtMs) {
+    if (performance.now() - firstFrameAtMs < MIN_PROOF_INTERVAL_MS) return;
     if (connection !== this.#listHealthyConnections()[0]) return;
     this.#closeConnections((other) => other !== connection);
     this.#isRecovering = false;
