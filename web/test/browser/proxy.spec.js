@@ -111,3 +111,25 @@ test('a host request with an Upgrade header fails while its node is down', async
     rmSync(directory, { recursive: true });
   }
 });
+
+test('nginx refuses a large body with the error code of the API', async ({ playwright, cluster }) => {
+  const directory = mkdtempSync(join(tmpdir(), 'fairbuzz-nginx-'));
+  const address = await findFreeAddress();
+  const nginx = startNginx(
+    directory,
+    address,
+    cluster.nodes.map((node) => new URL(node.http_url).host),
+  );
+  const client = await playwright.request.newContext({ baseURL: `https://${address}`, ignoreHTTPSErrors: true });
+  try {
+    await expect(async () => expect((await client.get('/n2/healthz')).status()).toBe(200)).toPass();
+    for (const path of ['/v1/questions', '/n1/v1/questions']) {
+      const response = await client.post(path, { data: ' '.repeat(2 ** 20 + 1) });
+      expect([response.status(), (await response.json()).code]).toEqual([413, 'too_large']);
+    }
+  } finally {
+    await client.dispose();
+    await stopProcess(nginx);
+    rmSync(directory, { recursive: true });
+  }
+});
