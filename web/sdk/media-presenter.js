@@ -1,4 +1,5 @@
 import { MediaLoader } from './media-loader.js';
+import { isPageHidden } from './platform.js';
 import { checkSecureContext, unsealMedia } from './sealed-media.js';
 /** @import { PreloadStatus } from './media-loader.js' */
 /** @import { Loaded, MediaList, Prompt } from './messages.js' */
@@ -115,7 +116,8 @@ export class MediaPresenter {
     if (current !== this.#current) return undefined;
     this.#emitEvent('media', { question: current.question, state: 'ready', element });
     await new Promise(requestAnimationFrame);
-    return performance.now();
+    // Firefox runs animation frames in a hidden tab too.
+    return isPageHidden() ? undefined : performance.now();
   }
 
   /** @param {string} objectUrl */

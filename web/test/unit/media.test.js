@@ -126,6 +126,7 @@ for (const [kind, { bytes, key }, expectedUs] of /** @type {const} */ ([
     await waitForEvent(player, 'media');
     requests[0].respond(bytes);
     await waitForEvent(player, 'media');
+    browser.renderFrame(); // As Firefox does in a hidden tab.
     await new Promise(setImmediate);
     browser.advanceTime(700);
     player.close();
