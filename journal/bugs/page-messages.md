@@ -19,6 +19,11 @@ Found by a model tester who played as a host and as players.
 | A ranking showed 10 of 12 without saying so | | Its heading counts both | `player-layout.spec.js` |
 | A win that was incomplete and contested was listed only as incomplete | The label was the first warning's | It lists all | `host-results.test.js` |
 | During a withheld ruling, a player read "Waiting for the other players", and a late tap was blamed on the connection | The page knows neither | The texts claim neither | `waiting.spec.js` |
+| After a void or an early close of a withheld ruling, the buttons and the countdown stayed live | Players got no frame until the release | A `progress` frame with equal counts says that nobody is awaited. It reveals nothing of the ranking, and needs no new message | `host-closing.spec.js` |
+| Only the winner learned a result that the next prompt followed at once | Only a player's own results were listed | Every screen lists the last unread winner | `player-results.spec.js` |
+| In landscape orientation, the winner was below the screen | The result had one column | It has two | `player-layout.spec.js` |
+| A notice was clipped during a question at 320 px | It left room for the badge "Connected" | It covers that badge, and shortens a long name | `player-layout.spec.js` |
+| The standings showed 10 of 16 without saying so | | Their heading counts both | `player-layout.spec.js` |
 
 One browser test could fail beside other load: it ordered two taps by sleeps, although each page times from its own display.
 It now reads the first reaction time, and waits for that long after the second page's display.

@@ -164,8 +164,8 @@ function isUnplayedSound(element) {
 }
 
 /**
- * Commits a touch when it ends as a tap, and cancels it when it becomes a swipe or a pinch. A touch that cannot pan
- * stays a tap for as long as it is inside `element`.
+ * Commits a touch when it ends as a tap, and cancels it when it becomes a swipe or a pinch. A touch stays a tap for as
+ * long as it is inside `element`, and moves only in directions in which it cannot pan.
  * @param {Element} element
  * @param {PointerEvent} start
  * @param {BeginPress} beginPress
@@ -175,7 +175,8 @@ function trackTouch(element, start, beginPress, hasScrolled) {
   const press = beginPress(getInputTimeMs(start));
   if (!press) return;
   const { ownerDocument } = element;
-  const canPan = getComputedStyle(element).touchAction !== 'pinch-zoom';
+  const { touchAction } = getComputedStyle(element);
+  const pansOnlyVertically = /^pan-y( pinch-zoom)?$/.test(touchAction);
   const controller = new AbortController();
   // A resting finger must not keep the room waiting for the pass.
   const timer = setTimeout(press.release, MAX_TAP_DURATION_MS);
@@ -184,7 +185,10 @@ function trackTouch(element, start, beginPress, hasScrolled) {
   const handlePointerEvent = (event) => {
     if (event.pointerId !== start.pointerId) return;
     const hasMoved = computeDistancePx(start, event) > MAX_TAP_DISTANCE_PX;
-    const isSwipe = event.type === 'pointercancel' || (hasMoved && (canPan || !containsPointer(element, event)));
+    const mayPan = pansOnlyVertically
+      ? Math.abs(event.clientY - start.clientY) > MAX_TAP_DISTANCE_PX
+      : touchAction !== 'pinch-zoom';
+    const isSwipe = event.type === 'pointercancel' || (hasMoved && (mayPan || !containsPointer(element, event)));
     if (!isSwipe && event.type !== 'pointerup') return;
     controller.abort();
     const commitPress = () => press.commit(Math.max(0, event.timeStamp - start.timeStamp - MAX_TAP_DURATION_MS));

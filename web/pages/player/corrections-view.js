@@ -58,11 +58,23 @@ export class CorrectionsView {
    * @param {import('./notices.js').Notice} notice
    */
   showOwnResult(question, { title, detail, severity }) {
-    if (this.#list.querySelector(`[data-question="${question}"]`)) return;
+    if (this.#list.querySelector(`[data-question="${question}"]:not(.unread-winner)`)) return;
     const text = `Question ${question}: ${title}${title.endsWith('!') ? '' : '.'} ${detail}`;
     const row = createElement('p', { 'data-question': `${question}` }, text);
     row.classList.toggle('own', severity !== undefined);
     this.#addRow(question, row);
+  }
+
+  /**
+   * Names another player who has won. Only the newest such row is kept, and any other row of `question` takes precedence.
+   * @param {number} question
+   * @param {string} winner
+   */
+  showUnreadWinner(question, winner) {
+    if (this.#list.querySelector(`[data-question="${question}"]`)) return;
+    this.#list.querySelector('.unread-winner')?.remove();
+    const attributes = { class: 'unread-winner', 'data-question': `${question}` };
+    this.#addRow(question, createElement('p', attributes, `Question ${question}: `, createUserText(winner), ' won.'));
   }
 
   clearRows() {

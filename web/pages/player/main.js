@@ -10,6 +10,7 @@ import {
   describeRefusal,
   describeResult,
   describeWait,
+  isClosed,
   UNREACHABLE_NOTICE,
 } from './notices.js';
 import { QuestionView } from './question-view.js';
@@ -85,6 +86,8 @@ function addListeners(player) {
       }
       listOwnResult(ruling);
       if (refusalReason) corrections.showOwnResult(ruling.question, describeRefusal(refusalReason));
+      const { winner } = judgement ?? ruling;
+      if (winner !== null && winner !== playerId) corrections.showUnreadWinner(ruling.question, winner);
     }
     displayed = { question };
   }
@@ -146,7 +149,10 @@ function addListeners(player) {
   });
   player.on('cutoff', ({ cutoff_us }) => view.setCutoff(cutoff_us / 1000));
   player.on('progress', (progress) => {
-    if (progress.question === displayed.question) view.setRemainingWait(progress.remaining_ms);
+    if (progress.question === displayed.question) {
+      if (isClosed(progress)) view.stopCountdown();
+      else view.setRemainingWait(progress.remaining_ms);
+    }
     updateRound(progress.question, { progress });
   });
   player.on('answer', ({ question }) => updateRound(question));

@@ -44,6 +44,9 @@ const PASS_NOTICES = {
 /** @type {Notice} */
 const EXCLUSION_NOTICE = { title: 'Not in this question', detail: 'The host left you out of this question.' };
 
+/** @type {Notice} */
+const CLOSED_NOTICE = { title: 'Question closed', detail: 'Waiting for the result.' };
+
 /** @type {Record<RefusalReason, string>} */
 const REFUSAL_EXPLANATIONS = {
   invalid_stamp: 'Your answer did not match this question. Reload the page before the next one.',
@@ -78,6 +81,14 @@ export function describeConnection(state, closeReason) {
 }
 
 /**
+ * Returns whether the room awaits nobody, because the host has ended a question whose ruling is withheld.
+ * @param {Progress} progress
+ */
+export function isClosed(progress) {
+  return progress.responded_count >= progress.player_count;
+}
+
+/**
  * Says what the room waits for after the cutoff.
  * @param {Progress} progress
  */
@@ -97,6 +108,9 @@ export function describeWait({ responded_count: respondedCount, player_count: pl
  * @returns {Notice | undefined} `undefined` if the player may still answer.
  */
 export function describeOpenRound(round, hasReceipt, progress) {
+  // The SDK's own timer continues after the close.
+  const hasResponse = round.answer || round.refusalReason || round.passed || round.passCause === 'declined';
+  if (progress && isClosed(progress) && round.eligible && !hasResponse) return CLOSED_NOTICE;
   const notice = describeResponse(round, hasReceipt);
   if (!notice) return undefined;
   if (progress) return { ...notice, detail: `${notice.detail} ${describeWait(progress).title}.` };

@@ -76,6 +76,12 @@ export class QuestionView {
     this.#drawCountdown();
   }
 
+  stopCountdown() {
+    cancelAnimationFrame(this.#animationFrameId);
+    this.#countdown.value = 0;
+    setText(getElement('seconds-left'));
+  }
+
   /** @param {RoundSummary} round Its answer's control stays marked. */
   disableControls({ answer }) {
     this.#passButton.hidden = true;

@@ -14,7 +14,7 @@ export function showStandings(standings, playerId, isFinal) {
   const card = getElement('standings');
   card.hidden = !standings?.top.length;
   if (!standings) return;
-  const { question, top, you } = standings;
+  const { question, top, you, player_count: playerCount } = standings;
   const entries =
     you && !top.some((entry) => entry.player_id === playerId) ? [...top, { ...you, player_id: playerId }] : top;
   const rows = entries.map(({ rank, player_id, points }) => {
@@ -24,12 +24,13 @@ export function showStandings(standings, playerId, isFinal) {
     return row;
   });
   const { leaderId, text } = describeLead(top, isFinal);
+  const extent = entries.length < playerCount ? ` · ${entries.length} of ${formatNumber(playerCount)}` : '';
   const heading = isFinal
     ? createElement('h2', {}, createUserText(leaderId), text)
     : createElement(
         'p',
         { class: 'overline' },
-        `${standings.show_id ? 'Show standings' : 'Standings'} after question ${formatNumber(question)}`,
+        `${standings.show_id ? 'Show standings' : 'Standings'} after question ${formatNumber(question)}${extent}`,
       );
   card.replaceChildren(heading, createElement('ol', { class: 'entries' }, ...rows));
 }

@@ -59,3 +59,27 @@ test('every screen states an early close without a winner', async ({ host, room,
     await expect(viewer.outcome).toContainText('The host closed this question early.');
   await checkLayout(ada.page, 'player-early-close');
 });
+
+for (const [action, method, path, expectedResult] of [
+  ['an early close', 'POST', 'questions/1/close', 'The host closed this question early.'],
+  ['a void', 'PUT', 'questions/1/void', 'Question voided'],
+]) {
+  test(`${action} stops the controls while its ruling is withheld`, async ({ room, joinPlayer, openPhone }) => {
+    const ada = await joinPlayer('Ada');
+    const screen = await openPhone(await room.createSpectatorUrl());
+    await room.openQuestion({ ...CAPITAL_QUESTION, publish: 'on_release' });
+    await expect(ada.page.locator('.choice:enabled')).toHaveCount(4);
+
+    await room.callApi(method, path, method === 'PUT' ? { reason: 'Typo' } : undefined);
+    await expect(ada.outcome).toContainText('Question closed');
+    await expect(ada.page.locator('#controls button:enabled, #pass:visible')).toHaveCount(0);
+    for (const viewer of [ada, screen]) {
+      await expect(viewer.outcome).toContainText('Waiting for the result');
+      await expect(viewer.page.locator('#seconds-left')).toBeHidden();
+    }
+    await checkLayout(ada.page, 'player-withheld-close');
+
+    await room.callApi('POST', 'questions/1/release');
+    await expect(ada.outcome).toContainText(expectedResult);
+  });
+}

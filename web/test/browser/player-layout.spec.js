@@ -127,3 +127,64 @@ test('at most three notices about earlier questions are shown, and each expires'
   });
   await expect(ada.page.locator('#corrections')).toBeHidden();
 });
+
+test('a rotation refits the question, and the result shows the winner in landscape orientation', async ({
+  room,
+  joinPlayer,
+}) => {
+  const ada = await joinPlayer('ada');
+  await ada.page.setViewportSize({ width: 412, height: 800 });
+  await room.openQuestion({ prompt: SEASONS_PROMPT, correct_choices: [SEASONS_PROMPT.choices[3]], reveal: true });
+  await expect(ada.page.locator('body')).toHaveAttribute('data-text-size', 'large');
+  await expect(ada.prompt).toContainText('summers');
+
+  await ada.page.setViewportSize({ width: 658, height: 320 });
+  for (const button of await ada.page.getByRole('button').all()) await expect(button).toBeInViewport({ ratio: 0.99 });
+  await ada.tapButton(SEASONS_PROMPT.choices[3]);
+  await expect(ada.outcome).toContainText('You won!');
+  await checkLayout(ada.page, 'player-landscape-result');
+  for (const element of [ada.winner, ada.page.locator('#outcome-title')])
+    await expect(element).toBeInViewport({ ratio: 0.99 });
+});
+
+test('a notice with a long name is not clipped during a question on a narrow phone', async ({
+  context,
+  room,
+  joinPlayer,
+}) => {
+  const names = ['First', 'The Quizzard of Oz and all of his many friends from the pub'];
+  await joinScriptedPlayers(
+    context,
+    room,
+    names.map((playerId, reactionMs) => ({ playerId, reactionMs })),
+  );
+  const ada = await joinPlayer('ada');
+  await ada.page.setViewportSize({ width: 320, height: 480 });
+  // No row expires while the page is hidden.
+  await ada.page.evaluate(() => void Object.defineProperty(document, 'hidden', { value: true }));
+  await room.openQuestion({ answer_window_ms: 100 });
+  await room.waitForRuling();
+  await room.openQuestion();
+  await room.callApi('PUT', 'questions/1/disqualifications/First', { reason: 'test' });
+
+  const notice = ada.page.locator('#corrections p', { hasText: 'a player was disqualified' });
+  await expect(notice).toBeInViewport({ ratio: 0.99 });
+  await checkLayout(ada.page, 'player-narrow-notice');
+});
+
+test('the standings on a projector count the players that they omit, and nobody who never joined', async ({
+  context,
+  room,
+  openPhone,
+}) => {
+  await joinScriptedPlayers(
+    context,
+    room,
+    Array.from({ length: 12 }, (_, index) => ({ playerId: `p${index}`, reactionMs: index })),
+  );
+  await room.createGrant('mistyped');
+  const screen = await openPhone(await room.createSpectatorUrl());
+  await room.openQuestion({ points: { win: 1 } });
+
+  await expect(screen.standings).toContainText('Standings after question 1 · 10 of 12');
+});

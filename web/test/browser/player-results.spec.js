@@ -266,6 +266,21 @@ test('a visible page lists a win that the next prompt follows at once', async ({
   await expect(page.locator('#corrections')).toContainText('Question 1: You won!');
 });
 
+test('a projector names the winner of a result that it had no time to show', async ({ context, room, page }) => {
+  await joinScriptedPlayers(context, room, [{ playerId: '<b>Bo</b>', reactionMs: 1 }]);
+  const screen = await (await PlayerPage.create(page)).joinRoom(await room.createSpectatorUrl());
+  // A hidden page counts every result as unread, however slow the machine is.
+  await page.evaluate(() => void Object.defineProperty(document, 'hidden', { value: true }));
+  for (const question of [1, 2]) {
+    await room.openQuestion();
+    await room.waitForRuling(question);
+  }
+  await room.callApi('POST', 'close');
+
+  await expect(screen.outcome).toContainText('Quiz over');
+  await expect(page.locator('#corrections p')).toHaveText(['Question 2: <b>Bo</b> won.']);
+});
+
 test('an unread win stays listed after the room closes', async ({ room, page }) => {
   const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
   await page.evaluate(() => void Object.defineProperty(document, 'hidden', { value: true }));

@@ -204,3 +204,45 @@ test('with nothing to scroll, a touch that slips inside a choice answers, and on
 
   expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'Two' }]);
 });
+
+/**
+ * Touches the first control, and slips inside it.
+ * @param {number} distanceXPx
+ * @param {number} distanceYPx
+ */
+async function slipOnFirstControl(distanceXPx, distanceYPx) {
+  const { x, y } = await waitForControl('#controls button');
+  await phone.touchscreen.touchStart(x, y);
+  for (const share of [0.3, 0.6, 1])
+    await phone.touchscreen.touchMove(x + share * distanceXPx, y + share * distanceYPx);
+  await phone.touchscreen.touchEnd();
+}
+
+for (const [width, height, choiceCount] of [
+  [658, 320, 0],
+  [658, 320, 4],
+  [375, 553, 4],
+  [320, 568, 4],
+]) {
+  test(`a slip answers a picture question with ${choiceCount} choices at ${width}x${height}`, async ({ room }) => {
+    await phone.setViewport({ width, height, hasTouch: true });
+    const prompt = {
+      text: 'Which of these four cities was the capital of Brazil before Brasilia was built in 1960?',
+      choices: ['Rio de Janeiro', 'Salvador', 'São Paulo', 'Recife'].slice(0, choiceCount),
+      // The picture's area is reserved although it fails to load.
+      sealed_media: { url: 'none', key: '' },
+    };
+    await room.openQuestion({ prompt, answer_window_ms: 15_000 });
+    await slipOnFirstControl(0, -20);
+
+    expect((await room.waitForRuling()).winner).toBe('ada');
+  });
+}
+
+test('on a page that scrolls, a sideways slip inside a choice answers', async ({ room }) => {
+  await room.openQuestion({ prompt: LONG_QUESTION.prompt, answer_window_ms: 15_000 });
+  await phone.waitForSelector('body.scrollable');
+  await slipOnFirstControl(20, 0);
+
+  expect((await room.waitForRuling()).ranking).toMatchObject([{ choice: 'One' }]);
+});

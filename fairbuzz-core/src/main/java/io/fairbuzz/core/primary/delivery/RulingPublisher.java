@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fairbuzz.core.log.Ranking;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.CloseEvidence;
 import io.fairbuzz.core.model.PlayerOutcome;
+import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.model.SharedRuling;
+import io.fairbuzz.core.model.WaitProgress;
 import io.fairbuzz.core.primary.roster.Attachment;
 import io.fairbuzz.core.primary.roster.Player;
 import io.fairbuzz.core.stream.PrimaryMessage;
@@ -43,9 +46,29 @@ public final class RulingPublisher {
     public @Nullable FanOut<?> publishRuling(Ranking ranking, List<Player> members) {
         if (findWithheldRuling() > 0) {
             withheldRanking.putValue(ranking);
+            announceEarlyClose(ranking, members);
             return null;
         }
         return createFanOut(ranking.getShared().summary().question(), ranking, members);
+    }
+
+    /** Tells the players who could still answer that the room awaits nobody. That reveals nothing of the ranking. */
+    private void announceEarlyClose(Ranking ranking, List<Player> members) {
+        RulingSummary summary = ranking.getShared().summary();
+        if (summary.closeReason() != CloseEvidence.Reason.VOIDED
+                && summary.closeReason() != CloseEvidence.Reason.CLOSED_BY_HOST) {
+            return;
+        }
+        int respondedCount = (int) ranking.getResults().stream()
+                .filter(result -> result.eligible() && (result.passed() || result.judged() != null))
+                .count();
+        PrimaryMessage message = new PrimaryMessage.Progress(
+                roomId, new WaitProgress(summary.question(), respondedCount, respondedCount, 0));
+        members.stream()
+                .flatMap(member -> member.getAttachments().stream())
+                .map(attachment -> attachment.stream)
+                .distinct()
+                .forEach(stream -> stream.sendMessage(message));
     }
 
     /** Returns the fan-out of the ruled {@code question}, whose release has just been committed. */
