@@ -221,7 +221,8 @@ class MutationTest {
                 "{}",
                 WaitScenario.KILL_BESIDE_A_STALLED_STANDBY_OF_A_LARGE_GATEWAY),
         SKIP_THE_MASS_RESET("wait/ShardMonitor.java", "member.massReset = true;", "", WaitScenario.MASS_RESET),
-        IGNORE_A_MASS_LOSS("wait/MassLoss.java", "missingMembers.add(wait)", "false", WaitScenario.LONG_STALL_OF_HALF),
+        IGNORE_A_MASS_LOSS(
+                "wait/MassLoss.java", "&& missingMembers.add(wait)", "&& false", WaitScenario.LONG_STALL_OF_HALF),
         NEVER_END_A_MASS_LOSS(
                 "wait/ShardMonitor.java", "massLoss.checkReturns(now);", "", WaitScenario.VANISH_IN_A_MASS_LOSS),
         IGNORE_FURTHER_ALARMS(

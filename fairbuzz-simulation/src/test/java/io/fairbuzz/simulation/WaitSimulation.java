@@ -97,6 +97,11 @@ final class WaitSimulation {
                 seed, tracing, simulator -> new WaitSimulation(simulator, name, setup, script).run());
     }
 
+    /** Lets any player win, within {@code maxMillis} of the opening. */
+    void expectRulingWithin(long maxMillis) {
+        expected = WaitScenario.Expectation.within(maxMillis);
+    }
+
     /** Lets the first answer end the question. */
     void enableBuzzerMode() {
         closeAfter = new QuestionSettings.CloseAfter(1, 0);

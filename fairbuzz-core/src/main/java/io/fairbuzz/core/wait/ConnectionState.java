@@ -21,13 +21,17 @@ public class ConnectionState {
         /** A close frame that a page or a proxy may have sent. */
         AMBIGUOUS;
 
+        boolean mayBeReset() {
+            return this == RESET || this == AMBIGUOUS;
+        }
+
         boolean mayEndSession() {
             return this == SESSION_END || this == UNLOAD || this == AMBIGUOUS;
         }
     }
 
-    /** Identifies the connection's gateway in its reports of a mass loss. */
-    final Object gatewayKey;
+    /** The node of the connection, any of whose gateways may report a mass loss. */
+    final String nodeId;
 
     public final boolean joinedAsStandby;
     public CloseCause closeCause = CloseCause.RESET;
@@ -47,8 +51,8 @@ public class ConnectionState {
 
     Liveness liveness = Liveness.RESPONSIVE;
 
-    protected ConnectionState(Object gatewayKey, boolean standby, boolean away) {
-        this.gatewayKey = gatewayKey;
+    protected ConnectionState(String nodeId, boolean standby, boolean away) {
+        this.nodeId = nodeId;
         this.joinedAsStandby = standby;
         this.standby = standby;
         this.away = away;

@@ -4,6 +4,7 @@ import io.fairbuzz.core.timing.MassLossDetector;
 import io.fairbuzz.core.timing.Timeouts;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -13,59 +14,80 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * A shard's players who lost their connections in a {@link MassLossDetector mass loss} of their own node or of the shard. The fault that
+ * A shard's players who lost their connections in a {@link MassLossDetector mass loss} of the node of any of them, or of the shard. The fault that
  * caused it is presumed to last until nearly all of these players have returned, whatever other clients do.
  */
 final class MassLoss {
     /** After a fault, one in this many players who need a new connection may have gone. */
     static final int PLAYERS_PER_USUAL_DEPARTURE = 10;
 
-    /** A report waits for the next heartbeat. */
-    private static final long RETENTION_MICROS =
-            MassLossDetector.getIntervalMicros(false) + Timeouts.getHeartbeatMicros(false);
+    /** The end of a connection at {@code time}. A report from {@code reportedSince} on covers it. {@code last} means that it left no main connection. */
+    private record Loss(PlayerWait<?> playerWait, boolean reset, boolean last, long reportedSince, long time) {}
 
-    private record Loss(PlayerWait<?> playerWait, boolean reset, long time) {}
+    /** The recent losses on each node that no report covers yet, including those of players who have returned. Oldest first. */
+    private final Map<String, Deque<Loss>> lossesByNode = new LinkedHashMap<>();
 
-    /** The recent losses on each gateway that no report covers yet, including those of players who have returned. Oldest first. */
-    private final Map<Object, Deque<Loss>> lossesByGateway = new LinkedHashMap<>();
+    private final Map<String, Long> reportTimesByNode = new HashMap<>();
+    private final Consumer<PlayerWait<?>> onMissing;
 
     private final MassLossDetector shardDetector = new MassLossDetector();
     private final Set<PlayerWait<?>> missingMembers = new LinkedHashSet<>();
     private final Set<PlayerWait<?>> returnedMembers = new HashSet<>();
     private long lastMassLossAt = Long.MIN_VALUE;
 
-    /** If the shard's own losses are too many of its {@code playerCount} players, that counts as a report of every gateway. */
-    void recordLoss(
-            PlayerWait<?> wait,
-            Object gatewayKey,
-            boolean reset,
-            int playerCount,
-            long now,
-            Consumer<PlayerWait<?>> onMissing) {
-        lossesByGateway.computeIfAbsent(gatewayKey, _ -> new ArrayDeque<>()).add(new Loss(wait, reset, now));
-        if (shardDetector.recordLoss(wait, reset, playerCount, now)) {
-            List.copyOf(lossesByGateway.keySet()).forEach(key -> recordReport(key, now, onMissing));
+    /** {@code onMissing} gets each player who becomes a missing member. */
+    MassLoss(Consumer<PlayerWait<?>> onMissing) {
+        this.onMissing = onMissing;
+    }
+
+    /**
+     * Records the end of any connection that a proxy's fault may have caused. If the shard's players without a main connection are too
+     * many of its {@code playerCount}, that counts as a report of every node.
+     *
+     * @param last whether the player's reconnect timeout starts with it
+     */
+    void recordLoss(PlayerWait<?> wait, String nodeId, boolean reset, boolean last, int playerCount, long now) {
+        // The time until a silent connection is closed depends on its room, so a report of any time in the silence
+        // covers it.
+        long reportedSince = Math.min(now - MassLossDetector.getIntervalMicros(reset), reset ? now : wait.lostAt);
+        Loss loss = new Loss(wait, reset, last, reportedSince, now);
+        if (reportTimesByNode.getOrDefault(nodeId, Long.MIN_VALUE) >= reportedSince
+                || (last && wait.massLossAt >= reportedSince)) {
+            addMember(loss);
+        } else {
+            lossesByNode.computeIfAbsent(nodeId, _ -> new ArrayDeque<>()).add(loss);
+        }
+        if (last && shardDetector.recordLoss(wait, reset, playerCount, now)) {
+            lastMassLossAt = now;
+            List.copyOf(lossesByNode.keySet()).forEach(id -> recordReport(id, now));
         }
     }
 
-    /** Makes members of the players whom a gateway lost around {@code massLossAt}, and passes the missing ones to {@code onMissing}. */
-    void recordReport(Object gatewayKey, long massLossAt, Consumer<PlayerWait<?>> onMissing) {
+    /** Makes members of the players of whom a node lost a connection around {@code massLossAt}. */
+    void recordReport(String nodeId, long massLossAt) {
         lastMassLossAt = Math.max(lastMassLossAt, massLossAt);
-        Deque<Loss> losses = lossesByGateway.remove(gatewayKey);
-        if (losses == null) {
-            return;
+        reportTimesByNode.merge(nodeId, massLossAt, Math::max);
+        Deque<Loss> losses = lossesByNode.get(nodeId);
+        for (int count = losses == null ? 0 : losses.size(); losses != null && count > 0; count--) {
+            Loss loss = losses.remove();
+            if (massLossAt < loss.reportedSince()) {
+                losses.add(loss); // A later report may cover it.
+            } else if (massLossAt <= loss.time() + MassLossDetector.getIntervalMicros(loss.reset())) {
+                addMember(loss);
+            }
         }
-        for (Loss loss : losses) {
-            PlayerWait<?> wait = loss.playerWait();
-            if (Math.abs(loss.time() - massLossAt) > MassLossDetector.getIntervalMicros(loss.reset())) {
-                continue;
-            }
-            if (wait.lostAt == Timeouts.NEVER) {
-                returnedMembers.add(wait);
-            } else if (wait.running && !wait.seatReleased && missingMembers.add(wait)) {
-                returnedMembers.remove(wait);
-                onMissing.accept(wait);
-            }
+    }
+
+    /** A player who still has a main connection becomes a member if that is lost too. */
+    private void addMember(Loss loss) {
+        PlayerWait<?> wait = loss.playerWait();
+        if (wait.lostAt == Timeouts.NEVER && loss.last()) {
+            returnedMembers.add(wait);
+        } else if (wait.lostAt == Timeouts.NEVER || !wait.running) {
+            wait.massLossAt = loss.time();
+        } else if (!wait.seatReleased && missingMembers.add(wait)) {
+            returnedMembers.remove(wait);
+            onMissing.accept(wait);
         }
     }
 
@@ -87,12 +109,12 @@ final class MassLoss {
 
     /** Ends the fault if the members who are still missing may have gone. They get one more reconnect allowance. */
     void checkReturns(long now) {
-        for (Deque<Loss> losses : lossesByGateway.values()) {
-            while (!losses.isEmpty() && losses.element().time() < now - RETENTION_MICROS) {
+        for (Deque<Loss> losses : lossesByNode.values()) {
+            while (!losses.isEmpty() && losses.element().time() < now - MassLossDetector.RETENTION_MICROS) {
                 losses.remove();
             }
         }
-        lossesByGateway.values().removeIf(Deque::isEmpty);
+        lossesByNode.values().removeIf(Deque::isEmpty);
         int returnedCount = returnedMembers.size();
         int usualCount = (missingMembers.size() + returnedCount) / PLAYERS_PER_USUAL_DEPARTURE;
         if (!areJoinsBlocked(missingMembers.size(), usualCount, returnedCount)) {
@@ -101,7 +123,7 @@ final class MassLoss {
                 member.timer.scheduleNoLaterThan(now);
             }
             missingMembers.clear();
-            if (lastMassLossAt < now - RETENTION_MICROS) {
+            if (lastMassLossAt < now - MassLossDetector.RETENTION_MICROS) {
                 returnedMembers.clear();
             }
         }

@@ -30,6 +30,9 @@ public final class PlayerWait<C extends ConnectionState> {
 
     long standbyEndedAt = Long.MIN_VALUE;
 
+    /** When a mass loss last ended a connection of the player. */
+    long massLossAt = Long.MIN_VALUE;
+
     // The reconnect timeout. A join does not end it, because the client may have abandoned that join; a frame does.
     boolean running;
     Cause cause = Cause.LOST;

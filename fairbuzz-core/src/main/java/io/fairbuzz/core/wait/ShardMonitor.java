@@ -57,7 +57,7 @@ public final class ShardMonitor {
     /** Also stops whenever no client traffic arrives. */
     final PathClock clientTrafficClock;
 
-    final MassLoss massLoss = new MassLoss();
+    final MassLoss massLoss = new MassLoss(this::attributeToProxy);
     final PathConfirmation confirmation;
     final AnnouncedTimeouts announcedTimeouts;
 
@@ -149,9 +149,9 @@ public final class ShardMonitor {
     }
 
     /** Records a node's {@link MassLossDetector#getMassLossAt}, on this clock. */
-    public void recordMassLoss(Object gatewayKey, long massLossAt, long now) {
+    public void recordMassLoss(String nodeId, long massLossAt) {
         if (massLossAt != RemoteReading.NONE) {
-            massLoss.recordReport(gatewayKey, massLossAt, member -> attributeToProxy(member, now));
+            massLoss.recordReport(nodeId, massLossAt);
         }
     }
 
@@ -300,17 +300,8 @@ public final class ShardMonitor {
             lastLostPlayer = wait;
             lastLostPlayerAt = now;
         }
-        boolean reset = cause == CloseCause.RESET || cause == CloseCause.AMBIGUOUS;
-        if (reset || cause == CloseCause.TIMEOUT) {
-            massLoss.recordLoss(
-                    wait,
-                    connection.gatewayKey,
-                    reset,
-                    presentPlayerCount,
-                    now,
-                    member -> attributeToProxy(member, now));
-        }
-        if (!reset) {
+        recordConnectionLoss(wait, connection, true, now);
+        if (!cause.mayBeReset()) {
             return;
         }
         resetTimesByPlayer.putLast(wait, now);
@@ -323,9 +314,17 @@ public final class ShardMonitor {
             outageSignAt = now;
             massResetAt = now;
             evidenceClock.recordDisturbance(now, now);
-            markMassReset(now);
+            markMassReset();
         } else if (connectionCount == 0 && cause == CloseCause.RESET) {
             recordResetAlarm(now);
+        }
+    }
+
+    /** {@code last} is true if the end of {@code connection} starts a timeout, and leaves no main connection. */
+    void recordConnectionLoss(PlayerWait<?> wait, ConnectionState connection, boolean last, long now) {
+        boolean reset = connection.closeCause.mayBeReset();
+        if (reset || connection.closeCause == CloseCause.TIMEOUT) {
+            massLoss.recordLoss(wait, connection.nodeId, reset, last, presentPlayerCount, now);
         }
     }
 
@@ -387,20 +386,20 @@ public final class ShardMonitor {
     }
 
     /** A proxy has sent the close frames of players who are lost together. */
-    private static void attributeToProxy(PlayerWait<?> member, long now) {
+    private void attributeToProxy(PlayerWait<?> member) {
         if (member.cause == PlayerWait.Cause.CLOSED) {
             member.cause = PlayerWait.Cause.LOST;
             member.probeDue = true;
         }
         member.crashed = false;
-        member.timer.scheduleNoLaterThan(now);
+        member.timer.scheduleNoLaterThan(checkedAt);
     }
 
-    private void markMassReset(long now) {
+    private void markMassReset() {
         while (!unmarkedResets.isEmpty()) {
             PlayerWait<?> member = unmarkedResets.removeFirst();
             member.massReset = true;
-            attributeToProxy(member, now);
+            attributeToProxy(member);
         }
     }
 

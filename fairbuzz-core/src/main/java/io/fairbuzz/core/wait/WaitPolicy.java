@@ -173,6 +173,9 @@ public final class WaitPolicy {
         boolean spare = connection.standby && (wait.hasMainConnection() || wait.cause == Cause.CLOSED);
         // A client that has lost its main connection dials without awaiting the close of a silent standby.
         spare |= connection.standby && closeCause == CloseCause.TIMEOUT && wait.running;
+        if (spare && !nodeFault && wait.cause != Cause.CLOSED) {
+            monitor.recordConnectionLoss(wait, connection, false, now);
+        }
         if (replaced || spare || connection.away || (timedOut && isUnreachable(wait))) {
             return;
         }

@@ -306,9 +306,11 @@ class PresumedFaultTest {
     void slowJoinsExtendATimeoutUpToTheCap(int slowMillis, int minMillis, int maxMillis, Reason expected) {
         openQuestionAndAnswer();
         missing.session.onClosed(false);
-        for (int offsetMillis = 0; offsetMillis < 70_000; offsetMillis += 1000) {
-            shard.runAfter(
-                    offsetMillis, () -> shard.gatewayB.silenceMonitor.recordJoinDelay(shard.now + slowMillis * 1010L));
+        for (int offsetMillis = 0; offsetMillis < 70_000; offsetMillis += 100) {
+            // Each report lasts for 200 ms.
+            if (offsetMillis % 1000 < slowMillis - 100) {
+                shard.runAfter(offsetMillis, shard.gatewayB::reportSlowJoins);
+            }
         }
 
         assertRulingAfter(minMillis, maxMillis, expected);
@@ -339,6 +341,48 @@ class PresumedFaultTest {
         assertRulingAfter(36_000, 45_000, Reason.UNCONFIRMED);
     }
 
+    /** The node's other connections belong to another shard. */
+    @Test
+    void massLossCoversAPlayerWhoWasTheirGatewaysLastOfTheShard() {
+        openQuestionAndAnswer();
+        missing.session.onClosed(false);
+        shard.advanceMillis(200);
+        resetPlayersOfAnotherShard(shard.gatewayA);
+
+        assertRulingAfter(42_000, 44_000, Reason.UNCONFIRMED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 300", "300, 0"})
+    void massLossCoversAPlayerWhoseStandbyItHits(int mainMillis, int standbyMillis) {
+        TestConnection standby = shard.joinStandby(shard.gatewayB, "missing");
+        openQuestionAndAnswer();
+        shard.runAfter(mainMillis, () -> missing.session.onClosed(false));
+        shard.runAfter(standbyMillis, () -> {
+            standby.session.onClosed(false);
+            resetPlayersOfAnotherShard(shard.gatewayB);
+        });
+
+        assertRulingAfter(42_000, 44_000, Reason.UNCONFIRMED);
+    }
+
+    @Test
+    void massLossCoversAConnectionThatItsRoomKeepsOpenForLonger() {
+        createRoom(14_000);
+        shard.joinSpectators(shard.gatewayA, 1);
+        openQuestionAndAnswer(600, () -> missing.silent = true);
+        shard.advanceMillis(5000);
+        resetPlayersOfAnotherShard(shard.gatewayA);
+
+        assertRulingAfter(45_000, 52_000, Reason.UNCONFIRMED);
+    }
+
+    private void resetPlayersOfAnotherShard(ShardFixture.TestGateway gateway) {
+        for (int index = 0; index < 10; index++) {
+            gateway.silenceMonitor.countTowardMassLoss("stranger" + index, true, true, shard.now);
+        }
+    }
+
     @Test
     void failoverAfterTheEndOfAMassLossPresumesNoFault() {
         List<TestConnection> neighbors = IntStream.range(0, 10)
@@ -362,7 +406,6 @@ class PresumedFaultTest {
     @Test
     void massLossDuringAnElectionLeavesTheWinnerUnverified() {
         List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, 10);
-        shard.joinSpectators(shard.gatewayA, 1); // Without a connection, the gateway would have no stream.
         openQuestionAndAnswer();
         shard.stopLeading();
         missing.session.onClosed(false);
@@ -387,7 +430,12 @@ class PresumedFaultTest {
     }
 
     private void openQuestionAndAnswer(int windowMillis) {
+        openQuestionAndAnswer(windowMillis, () -> {});
+    }
+
+    private void openQuestionAndAnswer(int windowMillis, Runnable beforeOpening) {
         shard.advanceMillis(5000);
+        beforeOpening.run();
         shard.openQuestion(1, windowMillis);
         shard.advanceMillis(300);
         other.sendAnswer(300);

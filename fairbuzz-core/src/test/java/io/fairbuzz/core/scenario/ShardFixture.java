@@ -121,7 +121,7 @@ final class ShardFixture implements ReplicaEnvironment {
             probeCount += packet instanceof GatewayPacket.Probe ? 1 : 0;
             packetListener.accept(packet);
             var decoded = GatewayPacket.read(new BinaryReader(packet.encode()));
-            Runnable delivery = () -> selectSender(nodeId).receivePacket("gateway", id, decoded);
+            Runnable delivery = () -> selectSender(nodeId).receivePacket("gateway" + id, id, decoded);
             if (outboundDelayMillis > 0) {
                 runAfter(outboundDelayMillis, delivery);
             } else if (!partitioned) {
@@ -135,11 +135,16 @@ final class ShardFixture implements ReplicaEnvironment {
         }
 
         void reportDelayedJoins() {
-            core.runTimers(now, new GatewayLoad(false, packetsQueued, true, 0));
+            core.runTimers(now, new GatewayLoad(false, packetsQueued, true, true, 0));
+        }
+
+        /** Unlike {@link #reportDelayedJoins}, no join is refused. */
+        void reportSlowJoins() {
+            core.runTimers(now, new GatewayLoad(false, packetsQueued, true, false, 0));
         }
 
         void reportDisturbance(long durationMicros) {
-            core.runTimers(now, new GatewayLoad(false, packetsQueued, false, durationMicros));
+            core.runTimers(now, new GatewayLoad(false, packetsQueued, false, false, durationMicros));
         }
 
         void runLoop() {
@@ -148,7 +153,7 @@ final class ShardFixture implements ReplicaEnvironment {
             }
             if (!paused) {
                 while (!promptsHeld && core.sendQueuedPrompts()) {}
-                core.runTimers(now, new GatewayLoad(busy, packetsQueued, false, 0));
+                core.runTimers(now, new GatewayLoad(busy, packetsQueued, false, false, 0));
                 acceptanceLease.accept(core.getAcceptingUntil());
             }
         }

@@ -46,7 +46,7 @@ public final class Attachment extends ConnectionState {
     public long roundTripMicros = Long.MAX_VALUE;
 
     public Attachment(GatewayStream stream, GatewayMessage.Join join, boolean standby) {
-        super(stream, standby, join.away());
+        super(stream.nodeId, standby, join.away());
         this.stream = stream;
         this.handle = join.handle();
         this.knownRuling = join.lastRuling();

@@ -21,6 +21,7 @@ public final class GatewayStream {
     /** A gateway handles a batch without reading its sockets, so a batch ends once it causes this many frames. */
     public static final int MAX_BATCH_FRAMES = 128;
 
+    final String nodeId;
     public final long epoch;
     public GatewayStatus status = GatewayStatus.IDLE;
     /** Whether the stream has ended, which detaches connections that may still be open. */
@@ -48,11 +49,13 @@ public final class GatewayStream {
     private @Nullable RemoteReading gatewayClock;
 
     public GatewayStream(
+            String nodeId,
             long epoch,
             ServiceClock clock,
             LongSupplier readSendTime,
             Consumer<ReplicaPacket> sendPacket,
             Consumer<GatewayStream> requestFlush) {
+        this.nodeId = nodeId;
         this.epoch = epoch;
         this.clock = clock;
         this.readSendTime = readSendTime;

@@ -1,0 +1,15 @@
+# A mass loss missed some of its players
+
+**Found by** a model tester on real processes. In each case one proxy reset or stalled many players, and a slower player won.
+
+| The fastest player | Cause | Fix |
+|---|---|---|
+| Was their event loop's last connection of the shard | Only a report on the same stream covered a loss, and an empty stream closed at once | Losses and reports are kept by node. An empty stream stays open for 6 s |
+| Had only their standby on the node that saw the mass loss | Only the last main connection was recorded | Every connection's end is recorded, in either order |
+| Was in a room with `max_link_delay_ms: 14000` | Their connection was closed over 5 s after the others, and a report counted only once | The primary keeps each node's last report, which covers any silence that spans it |
+
+All three are one mistake: membership followed from how and when the primary heard of a close. It now follows from the node and the time of any lost connection.
+
+**Tests.** The three `massLossCovers` tests of `PresumedFaultTest`.
+
+**Cost.** A player who vanishes just as their standby's node has a mass loss is awaited with its players. An emptied stream sends six more heartbeats.
