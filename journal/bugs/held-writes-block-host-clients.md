@@ -6,3 +6,4 @@
 - **Fix.** In JavaScript these writes have their own permits, which they return after 250 ms. In Java, closes, deletions, releases and bulk openings have a connection each, and single openings are pipelined only with each other.
 - **Tests.** `HostClientTest.writeThatAwaitsAReleaseBlocksNoOtherRoom` and `host-client.test.js`.
 - **Cost.** A waiting write occupies a connection. In Java, an opening behind a waiting one is delayed until its hedge after 1 s.
+- **Missed at first.** A model tester found that the Java client pipelined a show's opening behind a room's held one, without a hedge, so its prompt was 7.7 s late. It now has its own connection, as has a release of many rooms. `HostClientTest.writeThatAwaitsAReleaseBlocksNoOtherRoom` covers both.

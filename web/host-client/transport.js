@@ -9,7 +9,7 @@ const MAX_TIMEOUT_MS = 86_400_000;
 const MAX_CONCURRENT_REQUEST_COUNT = 256;
 /** The writes that a node holds while a ruling is withheld. */
 const HELD_WRITE =
-  /^(POST \/v1\/questions|DELETE \/v1\/(rooms|shows)\/[^/]+|(POST|PUT) \/v1\/(rooms|shows)\/[^/]+\/(close|questions\/\d+(\/release)?))$/;
+  /^(POST \/v1\/(questions|releases)|DELETE \/v1\/(rooms|shows)\/[^/]+|(POST|PUT) \/v1\/(rooms|shows)\/[^/]+\/(close|questions\/\d+(\/release)?))$/;
 /** After this time, such a write is treated as a long poll, and returns its permit. */
 const MAX_HELD_WRITE_PERMIT_MS = 250;
 /** Status 0 stands for no response. 408, 502 and 504 come from a proxy. */

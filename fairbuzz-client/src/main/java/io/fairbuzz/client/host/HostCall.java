@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 record HostCall(HttpMethod method, String target, byte[] body, int waitMs, boolean isHedged) {
     /** The writes that the server holds while a ruling is withheld. */
     private static final Pattern HELD_WRITE = Pattern.compile("(?:DELETE /v1/(?:rooms|shows)/[^/?]+"
-            + "|POST /v1/(?:questions|(?:rooms|shows)/[^/?]+/(?:close|questions/[^/?]+/release)))(?:\\?.*)?");
+            + "|PUT /v1/shows/[^/?]+/questions/[^/?]+"
+            + "|POST /v1/(?:questions|releases|(?:rooms|shows)/[^/?]+/(?:close|questions/[^/?]+/release)))(?:\\?.*)?");
 
-    private static final Pattern OPENING_TARGET =
-            Pattern.compile("/v1/(?:rooms|shows)/[^/?]+/questions/[^/?]+(?:\\?.*)?");
+    private static final Pattern OPENING_TARGET = Pattern.compile("/v1/rooms/[^/?]+/questions/[^/?]+(?:\\?.*)?");
 
     /** Calls of different kinds never share a connection. */
     enum Kind {

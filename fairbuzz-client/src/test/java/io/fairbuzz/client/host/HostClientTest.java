@@ -197,6 +197,8 @@ class HostClientTest {
         "PUT,/v1/rooms/held/questions/2,POST,/v1/rooms/other/questions/1/close",
         "POST,/v1/rooms/held/close?idempotency_key=k,POST,/v1/rooms/other/close",
         "DELETE,/v1/rooms/held,PUT,/v1/rooms/other/questions/1",
+        "PUT,/v1/rooms/held/questions/2,PUT,/v1/shows/other/questions/1",
+        "POST,/v1/releases?held,POST,/v1/rooms/other/questions/1/close",
         "POST,/v1/questions?held,POST,/v1/questions"
     })
     void writeThatAwaitsAReleaseBlocksNoOtherRoom(String heldMethod, String heldTarget, String method, String target)
