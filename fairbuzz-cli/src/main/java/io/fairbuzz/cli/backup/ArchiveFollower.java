@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** Runs an {@link ArchiveWriter} until the thread is interrupted, or a failure needs the operator. */
@@ -49,18 +50,24 @@ record ArchiveFollower(AdminClient client, ObjectStore store, Duration history) 
                     ArchiveFollower::reportEvent);
             writer.reloadHead();
             new CommitLog(store).verifyExclusiveCreation();
-            executor.submit(() -> runCheckLoop(writer));
+            Future<Boolean> checkLoop = executor.submit(() -> runCheckLoop(writer));
             reportEvent("following cluster_id=" + status.clusterId() + " into " + store);
-            runCommitLoop(writer);
+            runCommitLoop(writer, checkLoop);
         } finally {
             executor.shutdownNow();
             executor.close();
         }
     }
 
-    private static void runCommitLoop(ArchiveWriter writer) throws IOException, InterruptedException {
+    private static void runCommitLoop(ArchiveWriter writer, Future<?> checkLoop)
+            throws IOException, InterruptedException {
         boolean wasCurrent = false;
         while (true) {
+            // Without checks, events would count as archived although their point is damaged.
+            if (checkLoop.state() == Future.State.FAILED) {
+                throw new IOException(
+                        "the checks of the archive have ended: " + checkLoop.exceptionNow(), checkLoop.exceptionNow());
+            }
             long nextCommitNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
             boolean isCurrent = false;
             try {

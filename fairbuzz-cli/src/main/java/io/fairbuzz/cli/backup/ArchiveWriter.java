@@ -152,6 +152,8 @@ final class ArchiveWriter {
             long oldestSequence = Math.min(oldestPoint.getOldestNeededSequence(), point.getOldestNeededSequence());
             log.deleteBefore(oldestSequence);
             objects.deleteBefore(oldestSequence);
+            // No point needs these changes, whose deleted keys can name an erased player.
+            objects.deleteRun(log.readCommit(oldestSequence).changes());
         }
         return true;
     }

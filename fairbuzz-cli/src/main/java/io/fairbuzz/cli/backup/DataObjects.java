@@ -24,7 +24,9 @@ record DataObjects(ObjectStore store) {
     static final int MAX_CONCURRENT_READ_COUNT = 8;
 
     private static final String GROUP = "data";
-    private static final int OBJECT_BYTES = 8 * 1024 * 1024;
+    /** Before compression, because a reader holds whole objects. */
+    static final int OBJECT_BYTES = 8 * 1024 * 1024;
+
     private static final Pattern NAME = Pattern.compile("([0-9]{12})-[0-9a-f-]{36}-[0-9]+");
 
     record ShardPage(int shard, BackupPage page) {}
@@ -46,7 +48,7 @@ record DataObjects(ObjectStore store) {
                     new BinaryWriter().writeNumber(shard).writeBytes(page).toByteArray());
             synchronized (this) {
                 pages.add(compressed);
-                pageBytes += compressed.length;
+                pageBytes += page.length;
                 if (pageBytes >= OBJECT_BYTES) {
                     writeObject();
                 }
@@ -61,7 +63,7 @@ record DataObjects(ObjectStore store) {
         }
 
         private void writeObject() throws IOException {
-            BinaryWriter writer = new BinaryWriter(pageBytes).writeNumber(pages.size());
+            BinaryWriter writer = new BinaryWriter().writeNumber(pages.size());
             pages.forEach(writer::writeBytes);
             String objectName = name + "-" + objectCount;
             byte[] content = writer.toByteArray();
@@ -99,6 +101,12 @@ record DataObjects(ObjectStore store) {
             return pages;
         } catch (MalformedDataException exception) {
             throw new IOException("the object " + description + " is corrupt: " + exception.getMessage(), exception);
+        }
+    }
+
+    void deleteRun(ObjectRun run) throws IOException {
+        for (int index = 0; index < run.objectCount(); index++) {
+            store.deleteObject(GROUP, run.name() + "-" + index);
         }
     }
 

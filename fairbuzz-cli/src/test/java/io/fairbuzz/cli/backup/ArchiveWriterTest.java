@@ -117,6 +117,32 @@ class ArchiveWriterTest {
         assertThatThrownBy(() -> restorePoint(beforeErasure)).hasMessageContaining("no point at or before");
     }
 
+    @Test
+    void compressiblePagesDoNotMakeAnObjectExceedAReadersHeap() throws Exception {
+        DataObjects.RunWriter run = new DataObjects(store).startRun(1);
+        for (int pageIndex = 0; pageIndex < 4; pageIndex++) {
+            run.addPage(0, new byte[DataObjects.OBJECT_BYTES / 2]);
+        }
+
+        assertThat(run.finishRun().objectCount()).isEqualTo(2);
+    }
+
+    @Test
+    void erasureThatIsTheLastWriteLeavesTheArchiveAfterTwoHistories() throws Exception {
+        cluster.applyRecord(0, new LogRecord.InvitePlayers(ROOM, List.of("erased-player")));
+        catchUp(writer);
+        catchUp(writer);
+        cluster.applyRecord(0, new LogRecord.StartPlayerErasure(ROOM, "erased-player"));
+        cluster.applyRecord(0, new LogRecord.ContinuePlayerErasure(ROOM, "erased-player", true, true));
+        catchUp(writer);
+
+        advanceHistory();
+        advanceHistory();
+
+        assertThat(readAllData()).doesNotContain("erased-player");
+        assertThat(restorePoint(now.minus(HISTORY))).isEqualTo(cluster.describeState());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void forwardStepOfTheClockExpiresNoPoint(boolean restarts) throws Exception {

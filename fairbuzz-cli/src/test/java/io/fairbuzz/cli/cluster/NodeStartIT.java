@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -56,15 +58,7 @@ class NodeStartIT extends ClusterFixture {
 
     @Test
     void emptyFounderFormsNoClusterWhileAnotherSeedIsUnreachable() throws Exception {
-        int peerPort =
-                URI.create(cluster.getManifest().nodes().getFirst().httpUrl()).getPort() + 1;
-        command.add("--data-dir=" + directory.resolve("empty"));
-        command.add("--set=cluster.seeds=n1@127.0.0.1:%d,n2@127.0.0.1:%d".formatted(peerPort, peerPort + 2));
-        Path logFile = directory.resolve("founder.log");
-        process = new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(logFile.toFile())
-                .start();
+        Path logFile = startFounderWithAnUnreachableSeed();
 
         Polling.waitUntil(
                 () -> isReady() || Files.readString(logFile).contains("and all seeds run"),
@@ -72,6 +66,53 @@ class NodeStartIT extends ClusterFixture {
                 START_TIMEOUT);
 
         assertThat(isReady()).as("n1 is ready").isFalse();
+    }
+
+    /** Such a node stays in its start for 6 s. Only an orderly stop stores the shutdown tokens that the start may have spent. */
+    @Test
+    void sigtermDuringTheStartStopsTheNodeInOrder() throws Exception {
+        Path logFile = startFounderWithAnUnreachableSeed();
+        Polling.waitUntil(
+                () -> Files.readString(logFile).contains("cannot connect to nodeId=n2"),
+                "the first dial",
+                START_TIMEOUT);
+
+        process.destroy();
+        process.onExit().join();
+
+        assertThat(logFile).content().contains("Node n1 has stopped");
+    }
+
+    @Test
+    void emptyFounderWithOldKeysWaitsForAnExistingCluster() throws Exception {
+        Files.setLastModifiedTime(
+                directory.resolve("keys/ca.crt"), FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+
+        Path logFile = startEmptyFounder();
+
+        Polling.waitUntil(
+                () -> isReady() || Files.readString(logFile).contains("Not ready"),
+                "the readiness of n1, or its periodic warning",
+                START_TIMEOUT);
+        assertThat(isReady()).as("n1 is ready").isFalse();
+        assertThat(logFile).content().contains("Listening for an existing cluster for 60 s");
+    }
+
+    private Path startFounderWithAnUnreachableSeed() throws IOException {
+        int peerPort =
+                URI.create(cluster.getManifest().nodes().getFirst().httpUrl()).getPort() + 1;
+        command.add("--set=cluster.seeds=n1@127.0.0.1:%d,n2@127.0.0.1:%d".formatted(peerPort, peerPort + 2));
+        return startEmptyFounder();
+    }
+
+    private Path startEmptyFounder() throws IOException {
+        command.add("--data-dir=" + directory.resolve("empty"));
+        Path logFile = directory.resolve("founder.log");
+        process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile())
+                .start();
+        return logFile;
     }
 
     private boolean isReady() {

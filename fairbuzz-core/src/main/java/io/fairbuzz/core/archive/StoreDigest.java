@@ -23,17 +23,41 @@ public record StoreDigest(long checksum, byte[] nextAfterKey) {
     /** The {@code afterKey} of the first run of {@link ArchiveKeys#DIGESTED_UNEXPORTED}. It follows every exported key. */
     private static final byte[] UNEXPORTED_START = {(byte) 128};
 
+    /** Starts a range of protocol version 6, in which a run count and an {@code afterKey} follow. No digested key starts with it. */
+    private static final byte MULTIPLE_RUNS = (byte) 255;
+
+    private static final int MAX_RUN_COUNT = 16;
+    private static final int CHECKPOINTS_PER_ADDED_RUN = 32;
+
+    /**
+     * Returns the range of the checkpoint with {@code checkpointIndex} in a pass over the store. Only a large store reaches a high index, and
+     * so pays for longer ranges.
+     */
+    public static byte[] createRange(byte[] afterKey, int checkpointIndex, int protocolVersion) {
+        int runCount = Math.min(MAX_RUN_COUNT, 1 + checkpointIndex / CHECKPOINTS_PER_ADDED_RUN);
+        return runCount == 1 || protocolVersion < NodeProtocol.VERSION_6
+                ? limitToVersion(afterKey, protocolVersion)
+                : new BinaryWriter()
+                        .writeByte(MULTIPLE_RUNS)
+                        .writeByte(runCount)
+                        .appendBytes(afterKey)
+                        .toByteArray();
+    }
+
     /** Returns {@code afterKey} if all members of {@code protocolVersion} digest its run alike, and otherwise the start of the store. */
     public static byte[] limitToVersion(byte[] afterKey, int protocolVersion) {
         return protocolVersion >= NodeProtocol.VERSION_6 || isInExportedRun(afterKey) ? afterKey : new byte[0];
     }
 
-    /** Omits the data of deleted rooms, which each replica erases in its own time. */
-    public static StoreDigest compute(KeyValueStore store, byte[] afterKey) {
+    /** Takes a result of {@link #createRange}. Omits the data of deleted rooms, which each replica erases in its own time. */
+    public static StoreDigest compute(KeyValueStore store, byte[] digestedRange) {
+        boolean hasRunCount = digestedRange.length >= 2 && digestedRange[0] == MULTIPLE_RUNS;
+        int runCount = hasRunCount ? digestedRange[1] : 1;
+        byte[] afterKey = Arrays.copyOfRange(digestedRange, hasRunCount ? 2 : 0, digestedRange.length);
         Archive archive = new Archive(store);
         boolean exported = isInExportedRun(afterKey);
         KeyRange range = exported ? ArchiveKeys.EXPORTED : ArchiveKeys.DIGESTED_UNEXPORTED;
-        List<StoredValue> values = readRun(store, archive, range.startAfter(afterKey));
+        List<StoredValue> values = readRun(store, archive, range.startAfter(afterKey), runCount * MAX_RUN_BYTES);
         byte[] afterRange = exported ? UNEXPORTED_START.clone() : new byte[0];
         byte[] hash = Sha256.createDigest()
                 .digest(new BinaryWriter().writeList(values).toByteArray());
@@ -46,9 +70,9 @@ public record StoreDigest(long checksum, byte[] nextAfterKey) {
         return Arrays.compareUnsigned(afterKey, UNEXPORTED_START) < 0;
     }
 
-    private static List<StoredValue> readRun(KeyValueStore store, Archive archive, KeyRange range) {
+    private static List<StoredValue> readRun(KeyValueStore store, Archive archive, KeyRange range, int maxBytes) {
         return new BackupTransfer(store, archive.getRooms())
-                .readValues(range, MAX_RUN_BYTES, stored -> normalizeValue(archive, stored));
+                .readValues(range, maxBytes, stored -> normalizeValue(archive, stored));
     }
 
     /** Removes what depends on whether a replica has a write of release 0.1.0 from that release's snapshot or from its log. */

@@ -48,6 +48,21 @@ class StoreDigestTest {
     }
 
     @Test
+    void lateCheckpointOfAPassCoversManyRunsFromProtocolSixOn() {
+        follower.getArchive().getRoster().markJoined(ROOM, "p8999");
+
+        for (int version : List.of(NodeProtocol.VERSION_5, NodeProtocol.VERSION_6)) {
+            byte[] range = StoreDigest.createRange(new byte[0], 1_000, version);
+            assertThat(stores.stream()
+                            .map(store -> StoreDigest.compute(store, range).checksum())
+                            .distinct())
+                    .hasSize(version == NodeProtocol.VERSION_6 ? 2 : 1);
+        }
+        assertThat(StoreDigest.createRange(new byte[] {7}, 31, NodeProtocol.VERSION_6))
+                .containsExactly(7);
+    }
+
+    @Test
     void detectsADifferentValueThatNoBackupHolds() {
         for (byte[] key : List.of(
                 ArchiveKeys.createWithheldRulingKey(ROOM),

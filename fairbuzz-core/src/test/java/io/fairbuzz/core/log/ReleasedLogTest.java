@@ -83,6 +83,19 @@ class ReleasedLogTest {
         }
     }
 
+    /** A replica takes a committed record of version 6 for the end of the upgrade. */
+    @Test
+    void noRecordOfAnEarlierReleaseHasProtocolVersionSix() throws IOException {
+        for (Path file : List.of(FIXTURE_FILE, FORMAT_4_FIXTURE_FILE, FORMAT_5_FIXTURE_FILE)) {
+            assertThat(readHistories(file).stream()
+                            .flatMap(List::stream)
+                            .flatMap(entry -> LogEntry.decode(entry.getBytes()).records().stream())
+                            .filter(record -> record.getProtocolVersion() >= NodeProtocol.VERSION_6)
+                            .limit(3))
+                    .isEmpty();
+        }
+    }
+
     @Test
     void everyRecordTypeOfTheReleaseTakesEffect() throws IOException {
         assertThat(listEffectiveTypes(FIXTURE_FILE))

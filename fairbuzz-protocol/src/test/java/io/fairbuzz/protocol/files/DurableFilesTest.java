@@ -30,6 +30,41 @@ class DurableFilesTest {
         assertThat(directory.toFile().list()).containsExactly("file");
     }
 
+    /** Writes part of the file that its argument names, and then waits for its standard input. */
+    static final class BlockedWriter {
+        public static void main(String[] arguments) throws IOException {
+            DurableFiles.createFile(Path.of(arguments[0]), target -> {
+                Files.writeString(target, "partial");
+                System.out.write(1);
+                System.out.flush();
+                Files.write(target, System.in.readAllBytes());
+            });
+        }
+    }
+
+    @Test
+    void sigtermLeavesNoPartOfACreatedFile() throws IOException {
+        Process writer = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        BlockedWriter.class.getName(),
+                        directory.resolve("backup").toString())
+                .start();
+        try {
+            assertThat(writer.getInputStream().read()).isOne();
+            assertThat(directory).isNotEmptyDirectory();
+
+            // Process.destroy would also close the standard input.
+            writer.toHandle().destroy();
+            writer.onExit().join();
+
+            assertThat(directory).isEmptyDirectory();
+        } finally {
+            writer.destroyForcibly();
+        }
+    }
+
     @Test
     void updateFileKeepsTheMode() throws IOException {
         Path file = directory.resolve("file");

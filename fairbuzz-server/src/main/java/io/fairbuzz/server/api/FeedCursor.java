@@ -5,25 +5,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's state in one partition. Restores and recoveries fork a feed into histories that share no later position, so
  * {@code position} alone does not tell another history which of its events the reader has seen. The text is
  * {@code position} followed by {@code _first-last} for each range, or only {@code position} if all up to it were read.
+ * A dot and {@code clusterId} can follow.
  *
  * @param position the last position that was read in the history which issued the cursor
  * @param ranges the positions that were read in any history; ascending and disjoint, and the first starts at 0
+ * @param clusterId that of the cluster which created the partition, if its ID does not identify it
  */
-record FeedCursor(long position, List<Range> ranges) {
-    /** Keeps the text within 255 characters. */
+record FeedCursor(
+        long position, List<Range> ranges, @Nullable String clusterId) {
+    /** Keeps the text within 255 characters, of which the last range takes those of the cluster ID. */
     private static final int MAX_RANGE_COUNT = 7;
 
     /** Exceeds the positions that one page scans, and is below the length of any gap. */
     private static final long MAX_STEP = 1L << 31;
 
     private static final long MAX_POSITION = 1L << 53;
-    private static final Pattern FORMAT =
-            Pattern.compile("\\d{1,18}(_0-\\d{1,18}(_\\d{1,18}-\\d{1,18}){0," + (MAX_RANGE_COUNT - 1) + "})?");
+    private static final Pattern FORMAT = Pattern.compile(
+            "\\d{1,18}(_0-\\d{1,18}(_\\d{1,18}-\\d{1,18}){0," + (MAX_RANGE_COUNT - 1) + "})?(\\.[0-9a-z]{1,16})?");
 
     /** Consecutive positions, inclusive. */
     record Range(long first, long last) {}
@@ -33,7 +37,8 @@ record FeedCursor(long position, List<Range> ranges) {
         if (!FORMAT.matcher(text).matches()) {
             throw createFormatError(text);
         }
-        String[] numbers = text.split("[_-]", -1);
+        String[] parts = text.split("\\.", -1);
+        String[] numbers = parts[0].split("[_-]", -1);
         long position = Long.parseLong(numbers[0]);
         List<Range> ranges = new ArrayList<>();
         long previousLast = -1;
@@ -48,15 +53,23 @@ record FeedCursor(long position, List<Range> ranges) {
         if (Math.max(position, previousLast) > MAX_POSITION) {
             throw createFormatError(text);
         }
-        return ranges.isEmpty() ? ofPosition(position) : new FeedCursor(position, ranges);
+        return new FeedCursor(
+                position,
+                ranges.isEmpty() ? List.of(new Range(0, position)) : ranges,
+                parts.length > 1 ? parts[1] : null);
     }
 
-    static FeedCursor ofPosition(long position) {
-        return new FeedCursor(position, List.of(new Range(0, position)));
+    /** Returns whether exactly the positions up to {@link #position} were read. */
+    boolean isContiguous() {
+        return ranges.equals(List.of(new Range(0, position)));
+    }
+
+    FeedCursor withClusterId(@Nullable String newClusterId) {
+        return new FeedCursor(position, ranges, newClusterId);
     }
 
     FeedCursor withPosition(long newPosition) {
-        return new FeedCursor(newPosition, ranges);
+        return new FeedCursor(newPosition, ranges, clusterId);
     }
 
     /** Returns the cursor after {@code nextPosition}, which is the next event or the end of a page that follows {@code position}. */
@@ -77,15 +90,18 @@ record FeedCursor(long position, List<Range> ranges) {
         if (newRanges.size() > MAX_RANGE_COUNT) {
             newRanges.set(0, new Range(0, newRanges.remove(1).last));
         }
-        return new FeedCursor(nextPosition, newRanges);
+        return new FeedCursor(nextPosition, newRanges, clusterId);
     }
 
     String formatCursor() {
-        return equals(ofPosition(position))
+        String text = isContiguous()
                 ? Long.toString(position)
                 : ranges.stream()
                         .map(range -> range.first + "-" + range.last)
                         .collect(Collectors.joining("_", position + "_", ""));
+        return clusterId == null || text.equals("0") || ranges.size() == MAX_RANGE_COUNT
+                ? text
+                : text + "." + clusterId;
     }
 
     private static ApiException createFormatError(String text) {

@@ -9,6 +9,7 @@ import io.fairbuzz.core.archive.FeedGap;
 import io.fairbuzz.core.archive.FeedItem;
 import io.fairbuzz.core.archive.QuestionOutcome;
 import io.fairbuzz.core.archive.RulingHeader;
+import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.host.ListedEvent;
@@ -82,18 +83,24 @@ final class FeedRoutes {
 
     private CompletableFuture<FullHttpResponse> readPartition(ApiRequest request, boolean rulingsOnly) {
         String id = request.getPathParameter("id");
-        FeedCursor cursor = FeedCursor.parseCursor(requireNonNullElse(request.findQueryParameter("after"), "0"));
+        int shard = request.parseShardId("id");
+        FeedCursor given = FeedCursor.parseCursor(requireNonNullElse(request.findQueryParameter("after"), "0"));
+        FeedCursor cursor = given.withClusterId(findCursorClusterId(shard));
+        if (given.clusterId() != null
+                && cursor.clusterId() != null
+                && !given.clusterId().equals(cursor.clusterId())) {
+            throw new ApiException(ErrorCode.NOT_IN_BACKUP, describeLoss(shard, false)).withResumeCursor("0");
+        }
         HostRequest.GetFeed read = new HostRequest.GetFeed(
                 cursor.position(),
                 request.getPageLimit(HostLimits.DEFAULT_FEED_PAGE_SIZE),
                 request.getWaitMs(),
                 rulingsOnly,
                 parseArchivedOnly(request));
-        int shard = request.parseShardId("id");
         ReadOnlyView view = shards.createView(request);
         boolean isLost = isLostPartition(shard);
         Partition partition = isLost ? FeedRoutes::readLostPartition : query -> readShard(id, shard, query);
-        CompletableFuture<HostReply> reply = cursor.equals(FeedCursor.ofPosition(cursor.position()))
+        CompletableFuture<HostReply> reply = cursor.isContiguous()
                 ? partition.readPage(read)
                 : findLastReadPosition(partition, cursor.ranges())
                         .thenCompose(position -> position == cursor.position()
@@ -115,6 +122,16 @@ final class FeedRoutes {
                                     rulingsOnly),
                             workers);
         });
+    }
+
+    /** Returns null unless {@code shard} was created after a restore. Another restore of that backup may have drawn the same ID. */
+    private @Nullable String findCursorClusterId(int shard) {
+        return cluster.getProtocolVersion() >= NodeProtocol.VERSION_6
+                        && cluster.isReadOnly(0)
+                        && !cluster.isReadOnly(shard)
+                        && !cluster.getReplicas(shard).isEmpty()
+                ? cluster.getClusterId()
+                : null;
     }
 
     private static boolean parseArchivedOnly(ApiRequest request) {

@@ -153,7 +153,7 @@ public final class HostApi implements AutoCloseable {
         security.registerMeters(registry);
         connectionServices = new HttpConnection.Services(
                 new Router(routes, security, cluster::hasMap),
-                new RequestDispatcher(workers, bulkScheduler, registry),
+                new RequestDispatcher(workers, bulkScheduler, transport::isClaimedByOtherCluster, registry),
                 auditLog,
                 new RequestBody.Budget(limits.requestBodyBytes(), new AtomicLong()),
                 new ConnectionBudget("anonymous_responses", limits.anonymousResponseBytes(), registry),

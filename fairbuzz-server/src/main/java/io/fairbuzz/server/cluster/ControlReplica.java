@@ -26,6 +26,7 @@ import io.fairbuzz.server.replication.ReplicationService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -61,6 +62,7 @@ final class ControlReplica implements ReplicatedStateMachine {
 
     private final ClusterConfig config;
     private final MapCache cache;
+    private final Duration foundingDelay;
     private final ScheduledExecutorService executor;
     private final SecureRandom secureRandom = new SecureRandom();
     private final long startNanos = System.nanoTime();
@@ -75,7 +77,8 @@ final class ControlReplica implements ReplicatedStateMachine {
     private long proposedVersion;
     private long tickedAtNanos;
 
-    ControlReplica(ClusterConfig config, MapCache cache, ScheduledExecutorService executor) {
+    ControlReplica(ClusterConfig config, MapCache cache, Duration foundingDelay, ScheduledExecutorService executor) {
+        this.foundingDelay = foundingDelay;
         this.config = config;
         this.cache = cache;
         this.executor = executor;
@@ -284,7 +287,9 @@ final class ControlReplica implements ReplicatedStateMachine {
     /** The nodes of an existing cluster send heartbeats to its seeds. */
     private boolean hasFoundingDelayElapsed() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
-                >= FOUNDING_DELAY_INTERVAL_COUNT * Heartbeat.computeIntervalMillis(config, ClusterMap.EMPTY);
+                >= Math.max(
+                        foundingDelay.toMillis(),
+                        FOUNDING_DELAY_INTERVAL_COUNT * Heartbeat.computeIntervalMillis(config, ClusterMap.EMPTY));
     }
 
     /** Returns whether empty disks, or a recovery before {@code term}, may have lost changes that other nodes have received. */

@@ -18,6 +18,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -211,12 +213,21 @@ final class LocalReplicas {
             new ReplicaDirectory(directory).markGroupFormed();
         }
         if (shard == Assignment.CONTROL_GROUP) {
-            ControlReplica replica = new ControlReplica(cluster, cache, controlExecutor);
+            ControlReplica replica = new ControlReplica(cluster, cache, computeFoundingDelay(), controlExecutor);
             logs.put(shard, replica.startGroup(replication, directory, members));
             controlReplica = replica;
         } else {
             logs.put(shard, services.startReplica(shard, members));
         }
+    }
+
+    private Duration computeFoundingDelay() throws IOException {
+        Duration delay =
+                cache.hasMap() ? Duration.ZERO : FoundingDelay.computeDelay(node.peerTlsDirectory(), Instant.now());
+        if (delay.toSeconds() > 0) {
+            LOGGER.info("Listening for an existing cluster for {} s before founding one", delay.toSeconds());
+        }
+        return delay;
     }
 
     /** After {@code recover}, the map may be of another history. The control group answers for a shard that it lacks. */

@@ -146,6 +146,7 @@ final class BackupCheckpoints {
         long checkpointId = random.nextLong(HostReply.CheckpointCreated.MAX_ID);
         Checkpoint checkpoint = new Checkpoint(hosted, view, pages, hasChanges, new AtomicBoolean());
         checkpoints.put(checkpointId, checkpoint);
+        hosted.erasureDeadline.addCheckpoint(checkpointId, () -> removeCheckpoint(checkpointId, checkpoint));
         removeWhenIdle(checkpointId);
         return new HostReply.CheckpointCreated(checkpointId);
     }
@@ -167,6 +168,7 @@ final class BackupCheckpoints {
 
     private void removeCheckpoint(long checkpointId, Checkpoint checkpoint) {
         checkpoints.remove(checkpointId);
+        checkpoint.replica().erasureDeadline.removeCheckpoint(checkpointId);
         synchronized (checkpoint) {
             checkpoint.view().close();
         }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,7 @@ final class HostedEnvironment implements ReplicaEnvironment {
     private final ReplicaServices services;
     private final CompletableFuture<ReplicatedLog> startedLog;
     private final Executor shardThread;
+    private final AtomicInteger loggedProtocolVersion = new AtomicInteger();
 
     /** When the primary appended each entry that it has not applied yet. */
     private final Queue<Long> appendTimes = new ArrayDeque<>();
@@ -126,7 +128,12 @@ final class HostedEnvironment implements ReplicaEnvironment {
 
     @Override
     public int getProtocolVersion() {
-        return services.protocolVersion().getAsInt();
+        return Math.max(services.protocolVersion().getAsInt(), loggedProtocolVersion.get());
+    }
+
+    @Override
+    public void observeProtocolVersion(int version) {
+        loggedProtocolVersion.accumulateAndGet(version, Math::max);
     }
 
     @Override

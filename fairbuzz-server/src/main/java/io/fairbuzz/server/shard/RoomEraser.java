@@ -177,7 +177,10 @@ public final class RoomEraser implements AutoCloseable {
                 .toList()));
         ranges.addAll(RoomStore.listSharedDataRanges());
         // A compaction keeps every value that an open view, such as that of a backup, can read.
-        hosted.store.awaitOpenViews().get(VIEW_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        CompletableFuture<Void> viewsClosed = hosted.store.awaitOpenViews();
+        hosted.erasureDeadline.startWait(System.nanoTime());
+        viewsClosed.get(VIEW_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        hosted.erasureDeadline.finishWait();
         if (!hosted.store.compactRanges(ranges)) {
             throw new IllegalStateException("the store was closed or replaced during its compaction");
         }

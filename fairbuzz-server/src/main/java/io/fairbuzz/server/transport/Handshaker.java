@@ -1,6 +1,7 @@
 package io.fairbuzz.server.transport;
 
 import io.fairbuzz.server.transport.TransportException.Reason;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,9 @@ import org.slf4j.LoggerFactory;
 final class Handshaker {
     private static final Logger LOG = LoggerFactory.getLogger(Handshaker.class);
 
+    /** Spans several of the heartbeats that a cluster sends to its founders. */
+    private static final Duration CLAIM_LIFETIME = Duration.ofSeconds(10);
+
     private final Map<String, Integer> versionsByNodeId = new ConcurrentHashMap<>();
 
     /** A refused peer reconnects several times a second, so each refusal is logged once. */
@@ -19,6 +23,7 @@ final class Handshaker {
 
     private final ProtocolVersions versions;
     private volatile String clusterId = "";
+    private volatile @Nullable Long lastClaimNanos;
     private volatile String advertisedAddress = "";
     private volatile AddressCheck addressCheck = (_, _) -> true;
     private volatile @Nullable ProcessGenerations generations;
@@ -123,6 +128,16 @@ final class Handshaker {
         return new TransportException(
                 Reason.NOT_DELIVERED,
                 "the process of " + peer.key() + " with generation=" + peer.generation() + " " + reason);
+    }
+
+    void recordClaimByOtherCluster() {
+        lastClaimNanos = System.nanoTime();
+    }
+
+    /** See {@link NodeTransport#isClaimedByOtherCluster}. */
+    boolean isClaimedByOtherCluster() {
+        Long claimNanos = lastClaimNanos;
+        return claimNanos != null && System.nanoTime() - claimNanos < CLAIM_LIFETIME.toNanos();
     }
 
     int getProtocolVersion(String nodeId) {

@@ -139,6 +139,11 @@ public final class NettyNodeTransport implements NodeTransport {
     }
 
     @Override
+    public boolean isClaimedByOtherCluster() {
+        return handshaker.isClaimedByOtherCluster();
+    }
+
+    @Override
     public int getProtocolVersion(String nodeId) {
         return handshaker.getProtocolVersion(nodeId);
     }

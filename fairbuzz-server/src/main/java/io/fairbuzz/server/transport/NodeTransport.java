@@ -39,6 +39,11 @@ public interface NodeTransport extends AutoCloseable {
         return false;
     }
 
+    /** Returns whether a member of another cluster with the same peer authority has just dialed this node, as it does its seeds and founders. */
+    default boolean isClaimedByOtherCluster() {
+        return false;
+    }
+
     /**
      * Sends a one-way message to any node, including the local one. Messages of one type from one thread arrive in
      * order and at most once. Any of them may be lost: on a broken connection, a full queue or an unknown address.

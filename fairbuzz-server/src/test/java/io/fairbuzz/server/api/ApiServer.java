@@ -8,6 +8,7 @@ import io.fairbuzz.server.auth.ApiKey;
 import io.fairbuzz.server.auth.ClientSecurity;
 import io.fairbuzz.server.auth.KeyFile;
 import io.fairbuzz.server.auth.Scope;
+import io.fairbuzz.server.cluster.map.ClusterView;
 import io.fairbuzz.server.memory.MemoryLimits;
 import io.fairbuzz.server.shard.ShardClient;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -61,7 +62,7 @@ class ApiServer implements ShardClient, AutoCloseable {
     final PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     final HostApi api = new HostApi(
             this,
-            cluster.getView(),
+            createView(),
             cluster,
             cluster.createTransport("n0"),
             security,
@@ -162,5 +163,9 @@ class ApiServer implements ShardClient, AutoCloseable {
         client.close();
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         api.close();
+    }
+
+    ClusterView createView() {
+        return cluster.getView();
     }
 }

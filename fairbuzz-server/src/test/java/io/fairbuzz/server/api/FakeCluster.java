@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 /** A cluster map with one shard for each node, whose control leader can be switched off. */
 final class FakeCluster extends StaticCluster {
     volatile boolean hasControlLeader = true;
+    volatile boolean isClaimedByOtherCluster;
 
     private final Map<String, NodeTransport.RequestHandler> handlers = new ConcurrentHashMap<>();
 
@@ -70,6 +71,11 @@ final class FakeCluster extends StaticCluster {
             @Override
             public String getLocalNodeId() {
                 return localNodeId;
+            }
+
+            @Override
+            public boolean isClaimedByOtherCluster() {
+                return isClaimedByOtherCluster;
             }
 
             @Override

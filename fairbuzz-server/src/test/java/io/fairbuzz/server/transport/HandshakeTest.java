@@ -38,7 +38,8 @@ class HandshakeTest {
     @Test
     void nodesOfDifferentClustersExchangeNothing() throws IOException {
         NodeTransport client = startNode("client", "one");
-        startNode("server", "two");
+        NodeTransport server = startNode("server", "two");
+        assertThat(server.isClaimedByOtherCluster()).isFalse();
 
         for (MessageType type : List.of(MessageType.CONTROL, MessageType.RAFT, MessageType.RAFT_SNAPSHOT)) {
             client.send("server", type, new byte[1]);
@@ -47,6 +48,8 @@ class HandshakeTest {
             assertThat(failure.getReason()).isEqualTo(Reason.OTHER_CLUSTER);
         }
         assertThat(handledTypes).isEmpty();
+        assertThat(server.isClaimedByOtherCluster()).isTrue();
+        assertThat(client.isClaimedByOtherCluster()).isFalse();
     }
 
     @ParameterizedTest

@@ -33,6 +33,9 @@ public interface ReplicaEnvironment {
         return NodeProtocol.VERSION_4;
     }
 
+    /** A committed record of {@code version} shows that every member reads it, although the cached cluster map may not. */
+    default void observeProtocolVersion(int version) {}
+
     /** Sends a packet, which may be lost. */
     void sendPacket(String nodeId, long gatewayId, ReplicaPacket packet);
 

@@ -10,6 +10,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -36,6 +38,9 @@ public final class RequestDispatcher {
 
     private static final long ALLOCATION_PER_BODY_BYTE = 30;
 
+    private static final Set<ErrorCode> ABSENCE_CODES =
+            Set.of(ErrorCode.ROOM_NOT_FOUND, ErrorCode.SHOW_NOT_FOUND, ErrorCode.FEED_NOT_FOUND);
+
     private record TimerKey(Route route, int status) {}
 
     private record RequestClass(String name, int limit, AtomicInteger activeCount) {}
@@ -43,13 +48,19 @@ public final class RequestDispatcher {
     private final Map<TimerKey, Timer> timers = new ConcurrentHashMap<>();
     private final Executor workers;
     private final BulkScheduler bulkScheduler;
+    private final BooleanSupplier isClaimedByOtherCluster;
     private final MeterRegistry registry;
     private final RequestClass healthChecks;
     private final RequestClass publicRequests;
     private final RequestClass longPolls;
     private final RequestClass hostRequests;
 
-    public RequestDispatcher(Executor workers, BulkScheduler bulkScheduler, MeterRegistry registry) {
+    public RequestDispatcher(
+            Executor workers,
+            BulkScheduler bulkScheduler,
+            BooleanSupplier isClaimedByOtherCluster,
+            MeterRegistry registry) {
+        this.isClaimedByOtherCluster = isClaimedByOtherCluster;
         this.workers = workers;
         this.bulkScheduler = bulkScheduler;
         this.registry = registry;
@@ -146,8 +157,14 @@ public final class RequestDispatcher {
                 : failure;
     }
 
-    private static FullHttpResponse createErrorResponse(Throwable failure) {
+    private FullHttpResponse createErrorResponse(Throwable failure) {
         ApiException rejection = switch (unwrapFailure(failure)) {
+            case ApiException cause
+            when ABSENCE_CODES.contains(cause.getCode()) && isClaimedByOtherCluster.getAsBoolean() ->
+                new ApiException(
+                        ErrorCode.UNAVAILABLE,
+                        "a node of another cluster with the same keys is contacting this node, and that cluster may hold this data;"
+                                + " this node's log names both clusters");
             case ApiException cause -> cause;
             case CancellationException _ -> new ApiException(ErrorCode.UNAVAILABLE, "the request was cancelled");
             default -> {
