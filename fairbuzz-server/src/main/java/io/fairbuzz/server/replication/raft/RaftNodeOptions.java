@@ -19,6 +19,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The library's settings for one replica. They also carry the request sender to the library's RPC client. */
 public final class RaftNodeOptions extends NodeOptions {
+    /** The library makes a replica a member once it lacks at most this many entries. */
+    public static final int CATCH_UP_MARGIN = 64;
+
     private static final int SEGMENTS_PER_SNAPSHOT = 4;
     private static final int MAX_SEGMENT_BYTES = 64 << 20;
 
@@ -44,7 +47,7 @@ public final class RaftNodeOptions extends NodeOptions {
         setRaftMetaUri(directory.getVoteFile().toString());
         setSnapshotUri(directory.getSnapshotDirectory().toString());
         setSnapshotIntervalSecs(0);
-        setCatchupMargin(64);
+        setCatchupMargin(CATCH_UP_MARGIN);
         // A broken connection or an idle follower ends the request sooner.
         setRpcInstallSnapshotTimeout((int) TimeUnit.DAYS.toMillis(1));
         setRaftOptions(createRaftOptions());

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Status;
 import io.fairbuzz.core.recovery.ReplicaReport;
 import io.fairbuzz.core.recovery.Stage;
 import io.fairbuzz.server.replication.raft.RaftNode;
+import io.fairbuzz.server.replication.raft.RaftNodeOptions;
 import io.fairbuzz.server.replication.raft.RaftTimers;
 import io.fairbuzz.server.replication.raft.ReplicationContext;
 import io.fairbuzz.server.replication.raft.StatusFuture;
@@ -54,7 +55,11 @@ final class GroupAdministrator {
                     .map(nodeId -> waitForReport(
                             nodeId, report -> report.stage() != Stage.COLLECTING && admission.hasSameResets(report)))
                     .toArray(CompletableFuture[]::new);
-            continueAfter(CompletableFuture.allOf(addedMembersReady), operation, () -> {
+            CompletableFuture<Void> ready = CompletableFuture.allOf(addedMembersReady);
+            if (2 * addedMembersReady.length > members.size()) {
+                ready = ready.thenComposeAsync(_ -> appendCatchUpMargin(leadership), replicaExecutor);
+            }
+            continueAfter(ready, operation, () -> {
                 node.changePeers(RaftNode.createConfiguration(members), operation);
                 // SOFAJRaft 1.4.1 can miss that a member has caught up unless more entries follow (its issue 1282).
                 repeatUntilDone(
@@ -63,6 +68,20 @@ final class GroupAdministrator {
                         () -> leadership.appendEntry(EMPTY_ENTRY));
             });
         });
+    }
+
+    /**
+     * Keeps added replicas from becoming members before they hold the log of their admission. Until then they count as wiped, and a wiped
+     * quorum needs {@code recover} after a crash of all nodes.
+     */
+    private CompletableFuture<Void> appendCatchUpMargin(Leadership leadership) {
+        long minIndex = node.getLastLogPosition().index() + RaftNodeOptions.CATCH_UP_MARGIN;
+        for (int count = 0; count < RaftNodeOptions.CATCH_UP_MARGIN; count++) {
+            leadership.appendEntry(EMPTY_ENTRY);
+        }
+        return waitForReport(
+                context.transport().getLocalNodeId(),
+                report -> report.lastLogPosition().index() >= minIndex);
     }
 
     CompletableFuture<Void> transferLeadership(String nodeId) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -415,6 +416,31 @@ class ReplicaRecoveryTest {
             group.startNode(nodeId, List.of(nodeId));
             group.readEntries(nodeId);
         }
+    }
+
+    @Test
+    void groupContinuesAfterAllNodesCrashBeforeItsReplacementsHaveStoredAnEntry() throws Exception {
+        List<String> newMembers = List.of("a", "d", "e");
+        group.killNodes("b", "c");
+        group.declareLost("a", "b", "c");
+        group.commitEntry("ruling");
+        AtomicInteger droppedCount = new AtomicInteger();
+        group.interceptor = (_, request) -> {
+            if (request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0) {
+                droppedCount.incrementAndGet();
+                return CompletableFuture.failedFuture(new IOException("dropped"));
+            }
+            return null;
+        };
+        List.of("d", "e").forEach(nodeId -> group.startNode(nodeId, newMembers));
+        group.waitForLeader().log().changeMembers(newMembers);
+        TestGroup.waitUntil("the leader has sent entries to both", () -> droppedCount.get() >= 4);
+
+        group.killNodes("a", "d", "e");
+        group.interceptor = null;
+        group.startNodes(newMembers);
+
+        assertThat(group.readEntries("a")).containsExactly("question", "ruling");
     }
 
     @Test
