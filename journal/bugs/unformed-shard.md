@@ -5,5 +5,5 @@
   questions cannot run. Feed consumers kept polling the removed partition.
 - **Cause.** Every list included shards that have no room, and that the control group may still remove.
 - **Fix.** The lists of rooms and partitions omit them. `status`, from which `backup` takes its shards, shows one only as a risk once a replica is down.
-- **Limit.** A backup that starts in the seconds before that failure is noticed can still fail.
+- **A backup that had already started** failed too. It now starts again if the status has dropped one of its shards (`BackupExporterTest`).
 - **Tests.** `PlacementTest.listsNoShardThatMayStillBeRemoved`, `StatusBuilderTest.newShardThatCannotFormIsOnlyARisk`.

@@ -23,7 +23,9 @@ These figures are computed, not measured.
 cluster already answered 410 for every shard that it lacks. After a recovery of the control group, every absent shard now gets 503
 `data_may_be_lost`, also a mistyped one; before, only those below the next ID did.
 
-**Left to try.** A shared shard ID skips events only because each new shard's feed starts at 0. A random first position in the new shards of a restored cluster would
-multiply the two probabilities above. It needs a new log record, and a position above 2^40 must no longer imply a restored event (`FeedItem.mayLackJudgements`). Not built.
+**Cursors name their cluster.** A shared shard ID skipped events only because each new shard's feed starts at 0. A random first position would need a new log record, and would change
+the public positions. Instead, the cursors of a shard that was created after a restore end with the 64-bit cluster ID, from protocol version 6. Another cluster with that shard ID
+answers 410, and resumes at 0 (`OtherClusterTest`). Restored shards ignore the ID, because a backup does not record which cluster created each. So a collision still matters
+for a bare position, after a further restore, and between two recoveries of the control group, which keep the cluster ID.
 
 **Tests.** `HistoryOffsetsTest`, `ControlRecoveryTest`, `RecoveryPlanTest`, `RestoreHistoryIT`.

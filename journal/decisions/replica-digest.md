@@ -46,3 +46,8 @@ that step, the digest found the difference, and `status` reported it. A first ve
 
 The primary's list may be the shorter one; a union would need a proposal from
 every replica, including those that are down. A direct upgrade from 0.1.0 also recovers players from their departure records.
+
+## Longer ranges for large stores
+
+At protocol version 6, every 32 checkpoints of one pass add 64 KiB to the range, up to 1 MiB. A store below 2 MiB pays nothing more. A busy shard covers 1 GB in about 1.5 hours in place of 19,
+and 20 GB a day (computed). A larger cap would let the digest take more of a burst's CPU time, against a defect that has no known cause. An idle shard still compares nothing.

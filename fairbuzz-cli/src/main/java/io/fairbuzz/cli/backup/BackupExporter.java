@@ -7,6 +7,7 @@ import io.fairbuzz.protocol.cluster.ClusterStatus;
 import io.fairbuzz.protocol.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** Saves a running cluster to a {@link BackupFile}. */
 final class BackupExporter {
@@ -28,12 +29,26 @@ final class BackupExporter {
             try {
                 return writeFile(file, status);
             } catch (IOException exception) {
-                if (attempt == MAX_ATTEMPT_COUNT || !hasCode(exception, "checkpoint_lost")) {
+                if (attempt == MAX_ATTEMPT_COUNT
+                        || !(hasCode(exception, "checkpoint_lost") || hasWithdrawnShard(status))) {
                     throw exception;
                 }
                 System.err.println("fairbuzz: restarting the backup: " + exception.getMessage());
             }
         }
+    }
+
+    /** The status drops a new shard, which has no room yet, once the failure of one of its nodes is noticed. */
+    private boolean hasWithdrawnShard(ClusterStatus earlierStatus) {
+        try {
+            return !listShardIds(client.getStatus()).containsAll(listShardIds(earlierStatus));
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private static List<Integer> listShardIds(ClusterStatus status) {
+        return status.shards().stream().map(ClusterStatus.ShardStatus::shard).toList();
     }
 
     private int writeFile(Path file, ClusterStatus status) throws IOException, InterruptedException {

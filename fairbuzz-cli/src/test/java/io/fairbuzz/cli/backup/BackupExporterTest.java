@@ -68,6 +68,13 @@ class BackupExporterTest {
         assertThat(saveBackup(directory)).isEqualTo(2);
     }
 
+    @Test
+    void startsAgainWithoutANewShardWhoseNodeHasFailed(@TempDir Path directory) throws Exception {
+        shardsJson = "{\"shard\": 0}, {\"shard\": 1}, {\"shard\": 2}";
+
+        assertThat(saveBackup(directory)).isEqualTo(2);
+    }
+
     /** The first status lacks shard 1, and the later ones have {@link #laterProtocolVersion}. */
     private void serveRequest(HttpExchange exchange) throws IOException {
         String target = exchange.getRequestURI().toString();
@@ -79,6 +86,9 @@ class BackupExporterTest {
             sendResponse(exchange, 200, status.getBytes(UTF_8));
         } else if (target.equals("/v1/feeds")) {
             sendResponse(exchange, 200, "{\"partitions\": [\"0\", \"1\"]}".getBytes(UTF_8));
+        } else if (target.contains("/shards/2/")) {
+            sendResponse(exchange, 404, """
+                    {"status": 404, "code": "feed_not_found", "detail": "shard=2 does not exist"}""".getBytes(UTF_8));
         } else if (target.contains("checkpoint_id=")) {
             sendResponse(exchange, 200, new BackupPage(4, List.of()).encode());
         } else {

@@ -187,7 +187,8 @@ public final class NettyNodeTransport implements NodeTransport {
     @Override
     public CompletableFuture<byte[]> requestAddress(
             InetSocketAddress address, MessageType type, byte[] payload, Duration timeout) {
-        return sendRequest(new Destination.Address(address), type, payload, timeout);
+        return priorityLoop.connector.tryEachHost(
+                address, () -> sendRequest(new Destination.Address(address), type, payload, timeout));
     }
 
     private CompletableFuture<byte[]> sendRequest(

@@ -1,0 +1,13 @@
+# The continuous backup lost its history, or its checks
+
+| Symptom | Found by | Cause | Fix | Test in `ArchiveWriterTest` |
+|---|---|---|---|---|
+| A forward step of the follower's clock deleted every earlier point | A model tester's lead | Expiry used only the wall clock | Each commit also stores for how long followers have run, by their monotonic clocks. A point expires only if both times say so | `forwardStepOfTheClockExpiresNoPoint` |
+| After that step was corrected, later points kept the wrong time, so `--until` missed them | Reading | A commit's time never fell | It may fall as far as the monotonic clock allows | `pointsAfterACorrectedStepOfTheClockHaveTheirTrueTimes` |
+| Retries during an outage left checkpoints open, up to a node's limit of 512 | A model tester's lead | Only a cut's own rounds replaced their checkpoints | Each reader replaces its last one | `failedCyclesLeaveAtMostOneCheckpointOfEachShard` |
+| An erased ID stayed for three history periods in place of two | A model tester, on real processes | The changes of the oldest needed commit were kept, although no point reads them | They are deleted | `erasureThatIsTheLastWriteLeavesTheArchiveAfterTwoHistories` |
+| The check ran out of heap and ended silently, so damage went unnoticed | A model tester, on real processes | Objects were bounded after compression, and nobody read the check's result | They are bounded before it, and the follower exits if its check ends | `compressiblePagesDoNotMakeAnObjectExceedAReadersHeap` |
+
+**Cost.** Time without a running follower no longer counts toward expiry. The archive has more and smaller objects.
+
+**Limit.** If the follower restarts while its clock is ahead, later points keep that time until it has passed. They remain restorable without `--until`, and do not expire meanwhile.
