@@ -1,4 +1,4 @@
-import { createReview, listBannedIds } from './reviews.js';
+import { createReview, listBannedIds, mayLackAnswers } from './reviews.js';
 /** @import { HostClient } from '@fairbuzz/host-client' */
 
 /**
@@ -11,9 +11,9 @@ import { createReview, listBannedIds } from './reviews.js';
  * @param {number} count
  */
 export async function selectQualifiers(host, roomId, question, count) {
-  const { voided, close_reason, missing_count, judgements } = await host.getOutcome(roomId, question);
-  if (voided || close_reason === 'time_limit' || close_reason === 'unconfirmed') return undefined;
-  if (close_reason === 'closed_by_host' && missing_count !== 0) return undefined;
+  const outcome = await host.getOutcome(roomId, question);
+  const { voided, close_reason, judgements } = outcome;
+  if (voided || close_reason === 'time_limit' || mayLackAnswers(outcome)) return undefined;
   const omittedIds = new Set([...judgements.map(({ player_id }) => player_id), ...(await listBannedIds(host, roomId))]);
   const qualifierIds = [];
   // The accepted answers come first, by reaction time. Unlike a ranking, they include the successors past a cutoff.

@@ -3,7 +3,14 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { verifyShowCertificate } from '@fairbuzz/host-client';
 import { findOrCreateShow, inviteAudience } from './audience.js';
 import { startBackend } from './backend.js';
-import { applyRejection, createReview, listBanConcerns, listConcerns, listQualificationConcerns } from './reviews.js';
+import {
+  applyRejection,
+  createReview,
+  listBanConcerns,
+  listConcerns,
+  listEliminationConcerns,
+  listQualificationConcerns,
+} from './reviews.js';
 import { waitUntil } from './rooms.js';
 /** @import { QuestionBody } from '@fairbuzz/host-client' */
 
@@ -78,8 +85,13 @@ async function findReview() {
   const outcome = await host.shows.getOutcome(showId, finalQuestion);
   const concerns = [...listConcerns(outcome, false), ...(await listBanConcerns(host, outcome))];
   if (outcome.winner !== null) {
-    const qualifiers = plan.questions.slice(0, -1).map((_, index) => host.shows.getOutcome(showId, index + 1));
-    concerns.push(...listQualificationConcerns(await Promise.all(qualifiers), outcome.winner, []));
+    const qualifiers = await Promise.all(
+      plan.questions.slice(0, -1).map((_, index) => host.shows.getOutcome(showId, index + 1)),
+    );
+    concerns.push(
+      ...listQualificationConcerns(qualifiers, outcome.winner, []),
+      ...qualifiers.flatMap(listEliminationConcerns),
+    );
   }
   if (concerns.length === 0) return undefined;
   return createReview({ room_id: showId, question: finalQuestion, player_id: outcome.winner, concerns });

@@ -17,14 +17,20 @@ import { join } from 'node:path';
  */
 export async function listReviews(host, roomId) {
   const bannedIds = await listBannedIds(host, roomId);
+  /** @type {Outcome[]} */
   const outcomes = [];
+  const qualifiers = [];
   const reviews = [];
   for await (const { question, body, outcome } of host.listQuestions(roomId)) {
     if (!outcome) continue;
+    if (body?.allowed_players) qualifiers.push(...outcomes.slice(-1));
     outcomes.push(outcome);
     const concerns = listConcerns(outcome, bannedIds.has(outcome.winner));
     if (outcome.winner && body?.allowed_players)
-      concerns.push(...listQualificationConcerns(outcomes.slice(0, -1), outcome.winner, body.allowed_players));
+      concerns.push(
+        ...listQualificationConcerns(outcomes.slice(0, -1), outcome.winner, body.allowed_players),
+        ...qualifiers.flatMap(listEliminationConcerns),
+      );
     if (concerns.length > 0)
       reviews.push(createReview({ room_id: roomId, question, player_id: outcome.winner, concerns }));
   }
@@ -81,6 +87,23 @@ export function listQualificationConcerns(earlierOutcomes, winnerId, allowedIds)
       .filter(({ player_id }) => !allowedIds.includes(player_id))
       .map(({ player_id }) => `eliminated_late_winner:${player_id}`),
   ]);
+}
+
+/**
+ * A question may have eliminated players wrongly if it was voided afterward, or closed without every answer.
+ * @param {Outcome | ShowOutcome} qualifier
+ */
+export function listEliminationConcerns(qualifier) {
+  if (qualifier.voided) return [`qualifier_voided:${qualifier.question}`];
+  return mayLackAnswers(qualifier) ? [`qualifier_incomplete:${qualifier.question}`] : [];
+}
+
+/**
+ * Returns whether an outage or an early close may have kept answers out of the ranking.
+ * @param {Outcome | ShowOutcome} outcome
+ */
+export function mayLackAnswers({ close_reason, missing_count }) {
+  return close_reason === 'unconfirmed' || (close_reason === 'closed_by_host' && missing_count !== 0);
 }
 
 /**

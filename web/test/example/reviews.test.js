@@ -172,6 +172,31 @@ test('a late winner of a question without a winner is reviewed, and a rejection 
   assert.deepEqual(voids, [['r1', 1, 'Rejected in review']]);
 });
 
+for (const [changes, expectedConcerns] of /** @type {[object, string[]][]} */ ([
+  [{ voided: true }, ['qualifier_voided:2']],
+  [{ close_reason: 'unconfirmed' }, ['qualifier_incomplete:2']],
+  [{ close_reason: 'closed_by_host', missing_count: 1 }, ['qualifier_incomplete:2']],
+  [{ close_reason: 'closed_by_host', missing_count: 0 }, []],
+])) {
+  test(`a final after a qualifier with ${JSON.stringify(changes)} has concerns=${expectedConcerns}`, async () => {
+    const outcome = { winner: null, winner_flags: [], winner_verified: true, judgements: [] };
+    /** @type {any} */
+    const host = {
+      listPlayers: () => [],
+      listQuestions: () => [
+        { question: 1, outcome: { ...outcome, question: 1, voided: true } },
+        { question: 2, outcome: { ...outcome, question: 2, ...changes } },
+        { question: 3, outcome: { ...outcome, question: 3, winner: 'ana' }, body: { allowed_players: ['ana'] } },
+      ],
+    };
+
+    assert.deepEqual(
+      (await listReviews(host, 'r1')).flatMap(({ concerns }) => concerns),
+      expectedConcerns,
+    );
+  });
+}
+
 test("a show's winner whose room is deleted needs a review", async () => {
   /** @type {any} */
   const host = {
