@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class StandingsTest {
@@ -113,6 +114,28 @@ class StandingsTest {
         quiz.shard.judgeQuestion("ana");
         quiz.shard.submitRequest(new HostRequest.CloseRoom(quiz.id));
         quiz.shard.advanceMillis(200);
+
+        assertThat(quiz.players.get("ben").frames).endsWith("standings 1/158", "close ROOM_CLOSED");
+    }
+
+    /** With {@code commitsHeld}, the primary admits the replayed join before it applies the close. */
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void replayedConnectionGetsTheLastStandingsBeforeTheClose(boolean failsOver, boolean commitsHeld) {
+        var quiz = new QuizFixture(Kind.ROOM, "ana", "ben");
+        quiz.playQuestion(quiz.createSettings(Grading.EXACT, "a"), "a", "a");
+        quiz.shard.gatewayA.paused = true;
+        quiz.shard.advanceMillis(6_000);
+        quiz.disqualifyPlayer(1, "ana");
+        quiz.shard.commitsHeld = commitsHeld;
+        quiz.show.submitRequest(new HostRequest.CloseRoom(quiz.id));
+        if (failsOver) {
+            quiz.shard.failOver();
+        }
+        quiz.shard.gatewayA.paused = false;
+        quiz.shard.advanceMillis(300);
+        quiz.shard.commitsHeld = false;
+        quiz.shard.advanceMillis(1_300);
 
         assertThat(quiz.players.get("ben").frames).endsWith("standings 1/158", "close ROOM_CLOSED");
     }

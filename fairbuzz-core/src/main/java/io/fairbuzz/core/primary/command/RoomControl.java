@@ -20,8 +20,6 @@ import java.util.function.Predicate;
 record RoomControl(
         RoomTable rooms, CommitPipeline pipeline, ReplicaEnvironment environment, ServiceClock clock, TimerQueue timers)
         implements PrimaryControl {
-    private static final long STANDINGS_TIMEOUT_MICROS = 2_000_000;
-
     @Override
     public boolean hasPendingRecord(Predicate<LogRecord> filter) {
         return pipeline.hasPendingRecord(filter);
@@ -89,13 +87,16 @@ record RoomControl(
     @Override
     public boolean removeSomeMembers(String roomId) {
         PrimaryRoom room = rooms.findRoom(roomId);
-        return room != null && room.removeSomeMembers(DisconnectReason.ROOM_CLOSED);
+        return room != null && room.removeSomeMembers(rooms.standings.selectCloseReason(roomId));
     }
 
     @Override
     public void runAfterStandings(String roomId, Runnable action) {
-        withActiveRoom(roomId, PrimaryRoom::sendFinalResults);
-        rooms.standings.runAfterPublication(roomId, clock.readClock() + STANDINGS_TIMEOUT_MICROS, action);
+        // A join that was admitted before the close's commit is welcomed only after a later one.
+        runAfterCommit(() -> {
+            withActiveRoom(roomId, PrimaryRoom::sendFinalResults);
+            rooms.standings.runAfterPublication(roomId, action);
+        });
     }
 
     @Override

@@ -3,14 +3,16 @@ package io.fairbuzz.core.primary.delivery;
 import io.fairbuzz.core.host.HostReply;
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.log.ShardState;
+import io.fairbuzz.core.model.DisconnectReason;
 import io.fairbuzz.core.model.RoomIds;
 import io.fairbuzz.core.model.RulingSummary;
 import io.fairbuzz.core.model.Standing;
 import io.fairbuzz.core.primary.commit.ReplicaEnvironment;
 import io.fairbuzz.core.primary.roster.Attachment;
 import io.fairbuzz.core.primary.roster.GatewayStream;
-import io.fairbuzz.core.primary.roster.Player;
+import io.fairbuzz.core.primary.roster.Member;
 import io.fairbuzz.core.stream.PrimaryMessage;
+import io.fairbuzz.core.stream.SessionIdentity;
 import io.fairbuzz.core.timing.TimerQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,11 +28,26 @@ public final class StandingsPublisher {
     private static final long BATCH_DELAY_MICROS = 10_000;
 
     private static final long RETRY_DELAY_MICROS = 500_000;
+    private static final long CLOSE_TIMEOUT_MICROS = 2_000_000;
     private static final int MAX_REQUEST_PLAYER_COUNT = 8_192;
 
     /** Some members of one room. */
-    private record Audience(String roomId, List<Player> members) {}
+    private record Audience(String roomId, List<? extends Member> members) {}
 
+    /** A replayed connection that a closed room does not admit. */
+    private record ClosingMember(String playerId, Attachment attachment) implements Member {
+        @Override
+        public String getId() {
+            return playerId;
+        }
+
+        @Override
+        public List<Attachment> getAttachments() {
+            return attachment.detached ? List.of() : List.of(attachment);
+        }
+    }
+
+    private final ShardState state;
     private final Scorekeeper scorekeeper;
     private final ReplicaEnvironment environment;
     private final TimerQueue timers;
@@ -41,6 +58,7 @@ public final class StandingsPublisher {
     private final Map<String, Integer> pendingCounts = new HashMap<>();
 
     public StandingsPublisher(ShardState state, ReplicaEnvironment environment, TimerQueue timers) {
+        this.state = state;
         this.scorekeeper = new Scorekeeper(state, environment, timers);
         this.environment = environment;
         this.timers = timers;
@@ -52,8 +70,8 @@ public final class StandingsPublisher {
     }
 
     /** Sends the standings of {@code standingsId}, which is {@code roomId} or a show's ID, to the connections of {@code members}. */
-    void publishStandings(String standingsId, String roomId, List<Player> members) {
-        for (List<Player> group : members.stream()
+    void publishStandings(String standingsId, String roomId, List<? extends Member> members) {
+        for (List<? extends Member> group : members.stream()
                 .gather(Gatherers.windowFixed(environment.getStepPlayerCount()))
                 .toList()) {
             Audience audience = new Audience(roomId, group);
@@ -68,8 +86,33 @@ public final class StandingsPublisher {
         }
     }
 
-    /** Runs {@code action} once the room awaits no standings, or at {@code deadline}. */
-    public void runAfterPublication(String roomId, long deadline, Runnable action) {
+    /** Sends the final standings of the closed room to a replayed connection, and then ends it. */
+    public void closeConnection(SessionIdentity identity, Attachment attachment) {
+        String roomId = identity.roomId();
+        attachment.welcomed = true;
+        for (String standingsId : state.getArchive().listLastStandings(roomId)) {
+            publishStandings(standingsId, roomId, List.of(new ClosingMember(identity.playerId(), attachment)));
+        }
+        runAfterPublication(roomId, () -> {
+            attachment.detached = true;
+            attachment.sendDisconnect(selectCloseReason(roomId));
+        });
+    }
+
+    /**
+     * A client takes its standings as final if the room's close ends a welcomed connection. So one that may lack them is
+     * asked to reconnect, and learns of the close from the refusal of that join.
+     */
+    public DisconnectReason selectCloseReason(String roomId) {
+        return pendingCounts.containsKey(roomId) ? DisconnectReason.STALE_JOIN : DisconnectReason.ROOM_CLOSED;
+    }
+
+    /** Runs {@code action} once the room awaits no standings, or after {@link #CLOSE_TIMEOUT_MICROS}. */
+    public void runAfterPublication(String roomId, Runnable action) {
+        runAfterPublication(roomId, environment.readClock() + CLOSE_TIMEOUT_MICROS, action);
+    }
+
+    private void runAfterPublication(String roomId, long deadline, Runnable action) {
         long now = environment.readClock();
         if (pendingCounts.containsKey(roomId) && now < deadline) {
             timers.createTimer(() -> runAfterPublication(roomId, deadline, action))
@@ -106,7 +149,7 @@ public final class StandingsPublisher {
 
     private static HostRequest.GetStandings createRequest(String standingsId, List<Audience> audiences) {
         List<String> playerIds = new ArrayList<>();
-        audiences.forEach(audience -> audience.members().forEach(member -> playerIds.add(member.id)));
+        audiences.forEach(audience -> audience.members().forEach(member -> playerIds.add(member.getId())));
         return new HostRequest.GetStandings(standingsId, 0, RulingSummary.TOP_COUNT, playerIds);
     }
 
@@ -130,7 +173,7 @@ public final class StandingsPublisher {
     }
 
     /** The entries of {@code members} start at {@code offset} in the players of {@code list}. */
-    private static void sendStandings(HostReply.StandingList list, List<Player> members, int offset) {
+    private static void sendStandings(HostReply.StandingList list, List<? extends Member> members, int offset) {
         Map<GatewayStream, List<PrimaryMessage.StandingRecipient>> recipientsByStream = new LinkedHashMap<>();
         for (int index = 0; index < members.size(); index++) {
             Standing standing = list.players().get(offset + index);

@@ -261,6 +261,10 @@ public final class PrimaryRoom {
     /** Sends, or starts to send, what the connections are owed before the room's close ends them. */
     public void sendFinalResults() {
         finishFanOut();
+        while (!pendingWelcomes.isEmpty()) {
+            PendingWelcome welcome = pendingWelcomes.remove();
+            sendWelcome(welcome.player(), welcome.attachment());
+        }
         sendOutcomes();
         standings.sendDueStandings();
     }

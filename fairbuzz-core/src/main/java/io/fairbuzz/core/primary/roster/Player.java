@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** A seated player on the primary, or one connection of a spectator. */
-public final class Player {
+public final class Player implements Member {
     public final String id;
     public final boolean spectator;
     public final PlayerWait<Attachment> wait;
@@ -61,6 +61,12 @@ public final class Player {
         return faultAt;
     }
 
+    @Override
+    public String getId() {
+        return id;
+    }
+
+    @Override
     public List<Attachment> getAttachments() {
         return wait.getConnections();
     }

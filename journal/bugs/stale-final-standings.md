@@ -1,0 +1,7 @@
+# Screens named a disqualified player as the quiz's winner
+
+- **Found by** a model tester, who paused the primary for 2 s while the host disqualified the leader and closed the room.
+- **Cause.** A connection that was replayed into the closed room got the rulings and judgements, but no standings. A page takes its last standings as final when the close ends a welcomed connection.
+- **Fix.** Such a connection gets the standings first, and so does one whose welcome was still queued at the close. If they are not available within 2 s, the connection ends with `stale_join`, so that the page names nobody.
+- **Test.** `StandingsTest.replayedConnectionGetsTheLastStandingsBeforeTheClose`.
+- **Cost.** A close waits for the commit of the joins that preceded it.
