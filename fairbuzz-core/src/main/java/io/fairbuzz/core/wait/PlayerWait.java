@@ -30,6 +30,9 @@ public final class PlayerWait<C extends ConnectionState> {
 
     long standbyEndedAt = Long.MIN_VALUE;
 
+    /** When a gateway replayed a connection although the player had timed out, unless they have joined since. */
+    long revivedAt = Long.MIN_VALUE;
+
     /** When a mass loss last ended a connection of the player. */
     long massLossAt = Long.MIN_VALUE;
 
@@ -140,6 +143,11 @@ public final class PlayerWait<C extends ConnectionState> {
             confirmed |= connection.liveness == Liveness.TIMED_OUT;
         }
         return confirmed;
+    }
+
+    /** Returns whether the current loss is that of a connection which a resumed node has replayed, and which was dead by then. */
+    boolean isStale() {
+        return lostAt != Timeouts.NEVER && revivedAt > lostAt - Timeouts.MAX_PING_INTERVAL_MICROS;
     }
 
     void clearEndedProbes() {

@@ -323,7 +323,7 @@ public final class ShardMonitor {
     /** {@code last} is true if the end of {@code connection} starts a timeout, and leaves no main connection. */
     void recordConnectionLoss(PlayerWait<?> wait, ConnectionState connection, boolean last, long now) {
         boolean reset = connection.closeCause.mayBeReset();
-        if (reset || connection.closeCause == CloseCause.TIMEOUT) {
+        if (reset || (connection.closeCause == CloseCause.TIMEOUT && !wait.isStale())) {
             massLoss.recordLoss(wait, connection.nodeId, reset, last, presentPlayerCount, now);
         }
     }

@@ -127,6 +127,9 @@ public final class WaitPolicy {
                 monitor.withdrawReset(wait);
             }
         }
+        if (!replayed || wait.isAway()) {
+            wait.revivedAt = replayed && wait.timedOutAt != Long.MIN_VALUE ? monitor.checkedAt : Long.MIN_VALUE;
+        }
         monitor.recordJoin(wait, connection, replayed);
         wait.connections.add(connection);
         wait.sessionHadStandby |= connection.standby;
@@ -190,7 +193,7 @@ public final class WaitPolicy {
         wait.settledQuestion = settledQuestion;
         wait.rejoinExpected |= !timedOut;
         wait.reset |= closeCause == CloseCause.RESET;
-        wait.closedInAlarm |= closeCause == CloseCause.TIMEOUT && !timedOut && connection.endedInAlarm;
+        wait.closedInAlarm |= closeCause == CloseCause.TIMEOUT && !timedOut && connection.endedInAlarm && !wait.isStale();
         wait.crashed = wait.cause == Cause.LOST
                 && closeCause == CloseCause.RESET
                 && !wait.massReset

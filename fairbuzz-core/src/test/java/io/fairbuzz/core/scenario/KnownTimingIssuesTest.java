@@ -143,6 +143,20 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNotNull());
     }
 
+    /** The server observes the same as when a proxy keeps stalling its clients, and holds the lost player's joins. */
+    @Test
+    void clientsThatKeepFallingSilentDoNotLengthenTheWaitForAnotherPlayer() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        for (int roundCount = 0; roundCount < 6; roundCount++) {
+            List<TestConnection> spectators = shard.joinSpectators(shard.gatewayB, 2);
+            spectators.forEach(spectator -> spectator.silent = true);
+            shard.advanceMillis(5000);
+        }
+
+        expectFailure(() -> assertThat(slower.ruling).isNotNull());
+    }
+
     /** No connection remains that could show the outage. */
     @Test
     void lostPlayerIsAwaitedDuringAnOutageOfFiftySecondsAfterTheLastDeparture() {

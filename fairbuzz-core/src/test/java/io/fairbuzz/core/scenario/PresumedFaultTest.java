@@ -377,6 +377,22 @@ class PresumedFaultTest {
         assertRulingAfter(45_000, 52_000, Reason.UNCONFIRMED);
     }
 
+    @Test
+    void playersWhoVanishedWhileTheirNodeWasFrozenAreNoMassLossWhenItResumes() {
+        List<TestConnection> vanished = IntStream.range(0, 10)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "vanished" + index))
+                .toList();
+        missing.session.onClosed(true);
+        shard.advanceMillis(5000);
+        shard.gatewayA.paused = true;
+        vanished.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(55_000);
+        shard.gatewayA.paused = false;
+        openQuestionAndAnswer();
+
+        assertRulingAfter(0, 25_000, Reason.PLAYERS_AWAY);
+    }
+
     private void resetPlayersOfAnotherShard(ShardFixture.TestGateway gateway) {
         for (int index = 0; index < 10; index++) {
             gateway.silenceMonitor.countTowardMassLoss("stranger" + index, true, true, shard.now);
