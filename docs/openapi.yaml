@@ -1297,7 +1297,7 @@ components:
         min_allowance_ms: {type: integer, minimum: 0, maximum: 30000, default: 1000,
           description: "The least link delay for which the room waits for a silent player."}
         max_link_delay_ms: {type: integer, minimum: 0, maximum: 30000, default: 3000,
-          description: "The longest link delay that the room waits for or accepts."}
+          description: "The longest link delay that the room waits for or accepts on an undisturbed connection. A reconnect or a disturbance lifts both limits."}
         name: {type: string, minLength: 1, maxLength: 128}
         retention_s: {type: integer, minimum: 10, maximum: 315360000,
           description: "Closes the room after this long with a primary but no seat or change, and deletes it this long after it was closed. Default: storage.retention_s."}

@@ -193,7 +193,8 @@ public final class WaitPolicy {
         wait.settledQuestion = settledQuestion;
         wait.rejoinExpected |= !timedOut;
         wait.reset |= closeCause == CloseCause.RESET;
-        wait.closedInAlarm |= closeCause == CloseCause.TIMEOUT && !timedOut && connection.endedInAlarm && !wait.isStale();
+        wait.closedInAlarm |=
+                closeCause == CloseCause.TIMEOUT && !timedOut && connection.endedInAlarm && !wait.isStale();
         wait.crashed = wait.cause == Cause.LOST
                 && closeCause == CloseCause.RESET
                 && !wait.massReset
