@@ -6,7 +6,9 @@
 | After that step was corrected, later points kept the wrong time, so `--until` missed them | Reading | A commit's time never fell | It may fall as far as the monotonic clock allows | `pointsAfterACorrectedStepOfTheClockHaveTheirTrueTimes` |
 | Retries during an outage left checkpoints open, up to a node's limit of 512 | A model tester's lead | Only a cut's own rounds replaced their checkpoints | Each reader replaces its last one | `failedCyclesLeaveAtMostOneCheckpointOfEachShard` |
 | An erased ID stayed for three history periods in place of two | A model tester, on real processes | The changes of the oldest needed commit were kept, although no point reads them | They are deleted | `erasureThatIsTheLastWriteLeavesTheArchiveAfterTwoHistories` |
-| The check ran out of heap and ended silently, so damage went unnoticed | A model tester, on real processes | Objects were bounded after compression, and nobody read the check's result | They are bounded before it, and the follower exits if its check ends | `compressiblePagesDoNotMakeAnObjectExceedAReadersHeap` |
+| The check ran out of heap each time, so damage went unnoticed | A model tester, on real processes | Objects were bounded after compression, and the check only logged its error | They are bounded before it, and the follower exits if its check meets an `Error` | `compressiblePagesDoNotMakeAnObjectExceedAReadersHeap` |
+| A point held a closed show's disqualification, but not its room's | A model tester, on real processes | The root's judgements and close did not count as writes of a show | They do | `closeOfAShowCountsAsAWriteThatDependsOnOtherShards` |
+| SIGTERM during `backup --from` left a hidden copy of all data | A model tester, on real processes | A signal skips `finally` | A shutdown hook cancels the work, and waits for its cleanup | `WorkDirectoryTest` |
 
 **Cost.** Time without a running follower no longer counts toward expiry. The archive has more and smaller objects.
 

@@ -5,7 +5,7 @@
 | Bug | Fix | Test |
 |---|---|---|
 | `recover` discards rulings that a surviving disk holds | [It refuses](../bugs/recover-discarded-surviving-rulings.md) while `confirm-disk` would keep them. For two lost nodes, see below | `RecoveryPlanTest`, `RecoverCommandIT` |
-| A clock step revives a lone survivor's former machine | [The lease also uses the uptime](../bugs/proofs-lost-in-a-start.md) | Shared case `clock_step_revives_lone_survivor` |
+| A clock step revives a lone survivor's former machine | [The lease also uses the uptime](../bugs/proofs-lost-in-a-start.md) | `WatermarkFileTest.ageIsAtLeastTheDifferenceOfTheUptimes` |
 | `recover` leaves no leader after an unfinished membership change | [It ends the joint configuration](../bugs/recover-discarded-surviving-rulings.md#no-leader-after-recover) | `ReplicaRecoveryTest.overrideEndsAJointConfiguration*` |
 | All nodes crash as replacements join, and `recover` is needed again | [They hold the log first](../bugs/recovery-leftovers.md) | `ReplicaRecoveryTest.groupContinuesAfterAllNodesCrash*` |
 | Two restores share a shard ID, and a cursor skips payouts | [Cursors name their cluster](random-history-ids.md), which lists what remains | `OtherClusterTest` |
@@ -13,7 +13,7 @@
 | Any full key does anything unrecorded, and a revocation needs every node | Scoped keys, the audit log and `keys revoke` | `ScopedKeysIT`, `AuditIT` |
 | A read-only key delays an erasure for ever | [At most an hour](../bugs/recovery-leftovers.md) | `ErasureDeadlineTest` |
 | A backup fails just after a new shard's node dies | [It starts again](../bugs/unformed-shard.md) | `BackupExporterTest` |
-| `status` advises `confirm-disk` for an empty disk, and that command's message about a node of 0.4.0 is false | The advice names `recover` then. A node of 0.4.0 shares no protocol version with this release, and the handshake says so | `StatusBuilderTest`, `HandshakeTest` |
+| `status` advises `confirm-disk` for an empty disk, and that command's message about a node of 0.4.0 is false | The advice names `recover` then. A node of 0.4.0 shares no protocol version with this release, and the handshake says so | `UnprovenDiskRiskTest`, `HandshakeTest` |
 
 ## Impossible
 

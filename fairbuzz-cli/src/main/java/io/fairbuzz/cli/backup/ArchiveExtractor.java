@@ -6,10 +6,8 @@ import io.fairbuzz.core.archive.BackupPage;
 import io.fairbuzz.core.archive.ChangePages;
 import io.fairbuzz.core.codec.NodeProtocol;
 import io.fairbuzz.protocol.files.DurableFiles;
-import io.fairbuzz.server.storage.Directories;
 import io.fairbuzz.server.storage.RocksStore;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
@@ -31,17 +29,17 @@ record ArchiveExtractor(ObjectStore store) {
     /** Saves the newest point that has no change after {@code until}, and returns it. */
     ArchiveCommit savePoint(@Nullable Instant until, Path file) throws IOException {
         ArchiveCommit point = selectPoint(until);
-        Path workDirectory = Files.createTempDirectory(file.toAbsolutePath().resolveSibling(""), ".fairbuzz-");
-        Map<Integer, RocksStore> stores = new TreeMap<>();
-        try {
-            for (int shard : point.shards().keySet()) {
-                stores.put(shard, new RocksStore(workDirectory.resolve(Integer.toString(shard))));
+        try (WorkDirectory directory = new WorkDirectory(file.toAbsolutePath().resolveSibling(""))) {
+            Map<Integer, RocksStore> stores = new TreeMap<>();
+            try {
+                for (int shard : point.shards().keySet()) {
+                    stores.put(shard, new RocksStore(directory.path.resolve(Integer.toString(shard))));
+                }
+                loadStores(point, stores, directory);
+                DurableFiles.createFile(file, partialFile -> writeFile(point, stores, directory, partialFile));
+            } finally {
+                stores.values().forEach(RocksStore::close);
             }
-            loadStores(point, stores);
-            DurableFiles.createFile(file, partialFile -> writeFile(point, stores, partialFile));
-        } finally {
-            stores.values().forEach(RocksStore::close);
-            Directories.deleteRecursively(workDirectory);
         }
         return point;
     }
@@ -64,11 +62,12 @@ record ArchiveExtractor(ObjectStore store) {
         return point;
     }
 
-    private void loadStores(ArchiveCommit point, Map<Integer, RocksStore> stores) {
+    private void loadStores(ArchiveCommit point, Map<Integer, RocksStore> stores, WorkDirectory directory) {
         CommitLog log = new CommitLog(store);
         applyObjects(
                 point,
                 stores,
+                directory,
                 stores.keySet().stream()
                         .flatMap(shard ->
                                 listObjects(Long.MAX_VALUE, point.getCopy(shard).values())));
@@ -77,11 +76,13 @@ record ArchiveExtractor(ObjectStore store) {
         applyObjects(
                 point,
                 stores,
+                directory,
                 ParallelCalls.mapInputs(sequences, log::readCommit)
                         .flatMap(commit -> listObjects(commit.sequence(), commit.changes())));
     }
 
-    private void applyObjects(ArchiveCommit point, Map<Integer, RocksStore> stores, Stream<ObjectId> objectIds) {
+    private void applyObjects(
+            ArchiveCommit point, Map<Integer, RocksStore> stores, WorkDirectory directory, Stream<ObjectId> objectIds) {
         DataObjects objects = new DataObjects(store);
         ParallelCalls.mapInputs(
                         objectIds,
@@ -90,22 +91,28 @@ record ArchiveExtractor(ObjectStore store) {
                                 .filter(page -> id.sequence()
                                         > point.getCopy(page.shard()).sequence())
                                 .toList())
-                .forEachOrdered(pages -> pages.forEach(page -> ChangePages.applyPage(
-                        Objects.requireNonNull(stores.get(page.shard())),
-                        page.page().values())));
+                .forEachOrdered(pages -> {
+                    directory.requireRunningProcess();
+                    pages.forEach(page -> ChangePages.applyPage(
+                            Objects.requireNonNull(stores.get(page.shard())),
+                            page.page().values()));
+                });
     }
 
     private static Stream<ObjectId> listObjects(long sequence, ObjectRun run) {
         return IntStream.range(0, run.objectCount()).mapToObj(index -> new ObjectId(sequence, run, index));
     }
 
-    private static void writeFile(ArchiveCommit point, Map<Integer, RocksStore> stores, Path file) throws IOException {
+    private static void writeFile(
+            ArchiveCommit point, Map<Integer, RocksStore> stores, WorkDirectory directory, Path file)
+            throws IOException {
         try (BackupWriter writer = new BackupWriter(file)) {
             for (Map.Entry<Integer, RocksStore> shard : stores.entrySet()) {
                 Archive archive = new Archive(shard.getValue());
-                writer.writeShard(
-                        shard.getKey(),
-                        afterKey -> new BackupPage(NodeProtocol.VERSION_6, archive.exportValues(afterKey)).encode());
+                writer.writeShard(shard.getKey(), afterKey -> {
+                    directory.requireRunningProcess();
+                    return new BackupPage(NodeProtocol.VERSION_6, archive.exportValues(afterKey)).encode();
+                });
             }
             writer.writeIndex(point.formatVersion(), point.signingKeyId());
         }

@@ -80,7 +80,7 @@ record ArchiveFollower(AdminClient client, ObjectStore store, Duration history) 
                     }
                 }
             } catch (IOException | UncheckedIOException exception) {
-                if (Stream.<Throwable>iterate(exception, Objects::nonNull, Throwable::getCause)
+                if (listCauses(exception)
                         .anyMatch(cause -> cause instanceof HostApiException refusal
                                 && PERMANENT_STATUSES.contains(refusal.getStatus()))) {
                     throw exception;
@@ -104,11 +104,19 @@ record ArchiveFollower(AdminClient client, ObjectStore store, Duration history) 
                         ? computeCheckPause(Duration.ofNanos(System.nanoTime() - startNanos))
                         : COMMIT_INTERVAL;
             } catch (IOException | RuntimeException exception) {
+                // Parallel reads wrap an OutOfMemoryError, which every later check would repeat.
+                if (listCauses(exception).anyMatch(Error.class::isInstance)) {
+                    throw new IllegalStateException(exception);
+                }
                 reportEvent("cannot check the archive, or delete expired objects: " + describeFailure(exception));
                 pause = computeCheckPause(Duration.ZERO);
             }
             Thread.sleep(pause);
         }
+    }
+
+    private static Stream<Throwable> listCauses(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause);
     }
 
     private Duration computeCheckPause(Duration checkDuration) {

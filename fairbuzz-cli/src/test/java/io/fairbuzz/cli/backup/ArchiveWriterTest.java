@@ -240,6 +240,19 @@ class ArchiveWriterTest {
     }
 
     @Test
+    void closeOfAShowCountsAsAWriteThatDependsOnOtherShards() throws Exception {
+        createShow(1, 5);
+        catchUp(writer);
+        long showIndex = cluster.getJournal(1).getLastShowIndex();
+
+        cluster.applyRecord(1, new LogRecord.CloseRoom(OTHER_ROOM, true));
+        assertThat(cluster.getJournal(1).getLastShowIndex()).isEqualTo(showIndex);
+
+        cluster.applyRecord(1, new LogRecord.CloseRoom("s1-%016x".formatted(5), true));
+        assertThat(cluster.getJournal(1).getLastShowIndex()).isGreaterThan(showIndex);
+    }
+
+    @Test
     void showWriteAfterTheLastRoundDoesNotDelayThePoint() throws Exception {
         catchUp(writer);
         cluster.applyEntry(0, shard -> shard.ruleQuestion(ROOM, 2));

@@ -2,6 +2,8 @@ package io.fairbuzz.core.archive;
 
 import io.fairbuzz.core.codec.BinaryReader;
 import io.fairbuzz.core.codec.BinaryWriter;
+import io.fairbuzz.core.codec.MalformedDataException;
+import io.fairbuzz.core.model.RoomIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -161,6 +163,16 @@ public final class ChangeJournal {
         };
     }
 
+    /** A show closes only once its rooms have its judgements, and a restore does not deliver those of a closed show again. */
+    private static boolean isShowsHeaderOrJudgement(byte[] key) {
+        try {
+            return (ArchiveKeys.ROOMS.contains(key) || ArchiveKeys.JUDGEMENTS.contains(key))
+                    && RoomIds.isShow(ArchiveKeys.parseRoomId(key));
+        } catch (MalformedDataException _) {
+            return false; // An imported key is arbitrary input.
+        }
+    }
+
     private void restartRecording() {
         chunks.clear();
         openChunk = archivedPosition == NOT_ARCHIVED ? null : new BinaryWriter();
@@ -173,7 +185,7 @@ public final class ChangeJournal {
             return;
         }
         openChunk.writeNumber(appliedIndex).writeBytes(key);
-        if (ArchiveKeys.SHOW_DATA.contains(key)) {
+        if (ArchiveKeys.SHOW_DATA.contains(key) || isShowsHeaderOrJudgement(key)) {
             lastShowIndex = appliedIndex + 1;
         }
         if (openChunk.getSize() >= CHUNK_BYTES) {
