@@ -12,8 +12,8 @@ final class QueueDelayEstimator {
     /** Rendering, jitter and the players in a handoff raise the average by less. */
     private static final long USUAL_EXCESS_MICROS = 100_000;
 
-    /** With the hedge delay and the probe's timeout, a silent player is then awaited for at most the default 3 s. */
-    private static final long MAX_DELAY_MICROS = 700_000;
+    /** The hedge then still precedes the close of a connection that has been silent for 3 s. */
+    private static final long MAX_DELAY_MICROS = 2_200_000;
 
     /** A queue keeps delivering replies. Without any for this long, the path has failed, and hedges are needed. */
     private static final long SAMPLE_LIFETIME_MICROS = 300_000;

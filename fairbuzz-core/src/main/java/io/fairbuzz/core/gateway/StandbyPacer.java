@@ -44,6 +44,9 @@ final class StandbyPacer {
     /** A failure affects many players, and those without a main connection must get their handshakes first. */
     private static final long DELAY_AFTER_LOSS_MICROS = 2_000_000;
 
+    /** Spans several groups of pings, and the dial of a fast link. */
+    private static final long RESTORATION_GAP_MICROS = 1_000_000;
+
     private static final long MAX_BURST_MICROS = 250_000;
 
     /** A client replaces an attempt after this long. */
@@ -75,6 +78,8 @@ final class StandbyPacer {
     private boolean pacing;
     private boolean suspended;
     private double permitsPerSecond = INITIAL_PERMITS_PER_SECOND;
+    private long succeededAt = Long.MIN_VALUE;
+    private long rationedAt = Long.MIN_VALUE;
     private long tickedAt = Long.MIN_VALUE / 2;
 
     /** No permit is granted while the gateway is {@code busy} or {@code overloaded}, and fewer after an overload or failed dials. */
@@ -83,11 +88,8 @@ final class StandbyPacer {
         tickedAt = now;
         if (overloaded) {
             setRate(permitsPerSecond * Math.pow(0.5, seconds / HALF_LIFE_SECONDS));
-        } else if (permitsPerSecond < INITIAL_PERMITS_PER_SECOND || dials.isEmpty()) {
-            // Without dials, nothing shows that the other nodes still sustain a higher rate.
-            double maxChange = RATE_GROWTH_PER_SECOND * seconds;
-            setRate(permitsPerSecond
-                    + Math.clamp(INITIAL_PERMITS_PER_SECOND - permitsPerSecond, -maxChange, maxChange));
+        } else if (permitsPerSecond < INITIAL_PERMITS_PER_SECOND) {
+            setRate(Math.min(INITIAL_PERMITS_PER_SECOND, permitsPerSecond + RATE_GROWTH_PER_SECOND * seconds));
         }
         while (!dials.isEmpty() && dials.element().deadline() < now) {
             Dial dial = dials.remove();
@@ -103,10 +105,17 @@ final class StandbyPacer {
         suspended = busy || overloaded;
     }
 
+    /** Returns whether players wait for permits that lead to standbys. While dials fail, only moves can free slots, so it is false. */
+    boolean isRestoringStandbys(long now) {
+        return Math.min(succeededAt, rationedAt) > now - RESTORATION_GAP_MICROS
+                && permitsPerSecond >= INITIAL_PERMITS_PER_SECOND / 2;
+    }
+
     /** Records that the player of {@code backoff} has a responsive standby. */
     void recordStandby(Backoff backoff, long now) {
         if (now <= backoff.dialDeadline) {
             setRate(permitsPerSecond + RATE_CHANGE_PER_SUCCESS);
+            succeededAt = now;
         }
         backoff.dialDeadline = Long.MIN_VALUE;
         backoff.delayMicros = 0;
@@ -123,7 +132,11 @@ final class StandbyPacer {
         if (!pacing) {
             return StandbyPermit.NOT_REQUIRED;
         }
-        if (!needed || suspended || now < backoff.endsAt || permits.getLevel(now) >= MAX_BURST_MICROS) {
+        if (!needed || now < backoff.endsAt) {
+            return StandbyPermit.WITHHELD;
+        }
+        if (suspended || permits.getLevel(now) >= MAX_BURST_MICROS) {
+            rationedAt = now;
             return StandbyPermit.WITHHELD;
         }
         permits.addCost((long) (1e6 / permitsPerSecond), now);

@@ -36,6 +36,21 @@ class QueueDelayTest {
     }
 
     @Test
+    void queueOfTwoSecondsHedgesOnlyTheSilentPlayer() {
+        for (int index = 0; index < PLAYER_COUNT; index++) {
+            mains.get(index).pongDelayMillis = 2_000L * index / PLAYER_COUNT;
+        }
+        mains.getFirst().silent = true;
+        shard.openQuestion(1, 5_000);
+        shard.advanceMillis(10);
+        mains.forEach(main -> main.pongDelayMillis = 2_000); // Later pings queue behind the prompts.
+        shard.advanceMillis(2_500);
+
+        assertThat(standbys.getFirst().prompt).isNotNull();
+        assertThat(countHedges()).isLessThan(PLAYER_COUNT / 10);
+    }
+
+    @Test
     void silenceOfEveryConnectionIsHedgedWithoutDelay() {
         mains.forEach(main -> main.silent = true);
         shard.openQuestion(1, 5_000);

@@ -43,6 +43,17 @@ class StandbyPermitTest {
     }
 
     @Test
+    void movesWaitOnlyWhileStandbysAreBeingRestored() {
+        var players = joinPlayersAndLoseStandbys(5_000);
+        dialAtEachPermit(players, 6_000);
+        assertThat(shard.gatewayA.core.isRestoringStandbys(shard.now)).isTrue();
+
+        shard.advanceMillis(3_000);
+
+        assertThat(shard.gatewayA.core.isRestoringStandbys(shard.now)).isFalse();
+    }
+
+    @Test
     void failedDialsLowerTheRate() {
         var players = joinPlayersAndLoseStandbys(3_000);
         shard.advanceMillis(10_000);
