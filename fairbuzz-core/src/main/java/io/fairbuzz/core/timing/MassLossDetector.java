@@ -11,8 +11,11 @@ public final class MassLossDetector {
     /** Fewer players may be a party that leaves together, which must not hold a question for the whole presumed fault. */
     public static final int MIN_PLAYER_COUNT = 8;
 
-    /** A loss is reported as part of a mass loss within this time, because a report waits for the next heartbeat. */
-    public static final long RETENTION_MICROS = getIntervalMicros(false) + Timeouts.getHeartbeatMicros(false);
+    /** A report waits for the next heartbeat, and then has only the time of the latest loss. */
+    public static final long MAX_REPORT_DELAY_MICROS = Timeouts.getHeartbeatMicros(false) + 500_000;
+
+    /** A loss is reported as part of a mass loss within this time. */
+    public static final long RETENTION_MICROS = getIntervalMicros(false) + MAX_REPORT_DELAY_MICROS;
 
     /** The distinct players who were lost within an interval. */
     private static final class RecentLosses {

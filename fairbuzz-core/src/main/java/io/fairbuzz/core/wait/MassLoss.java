@@ -70,9 +70,13 @@ final class MassLoss {
         Deque<Loss> losses = lossesByNode.get(nodeId);
         for (int count = losses == null ? 0 : losses.size(); losses != null && count > 0; count--) {
             Loss loss = losses.remove();
+            // A player who has returned must not end the fault, unless it has certainly hit them.
+            long marginMicros = loss.playerWait().lostAt == Timeouts.NEVER && loss.last()
+                    ? 0
+                    : MassLossDetector.MAX_REPORT_DELAY_MICROS;
             if (massLossAt < loss.reportedSince()) {
                 losses.add(loss); // A later report may cover it.
-            } else if (massLossAt <= loss.time() + MassLossDetector.getIntervalMicros(loss.reset())) {
+            } else if (massLossAt <= loss.time() + MassLossDetector.getIntervalMicros(loss.reset()) + marginMicros) {
                 addMember(loss);
             }
         }

@@ -377,6 +377,23 @@ class PresumedFaultTest {
         assertRulingAfter(45_000, 52_000, Reason.UNCONFIRMED);
     }
 
+    /** The first report waits for a heartbeat, which the pause makes certain, and has the time of the latest reset. */
+    @Test
+    void massLossCoversItsFirstPlayerAlthoughItsReportIsLate() {
+        shard.advanceMillis(5000);
+        missing.session.onClosed(false);
+        shard.advanceMillis(300);
+        shard.gatewayA.paused = true;
+        for (int index = 0; index < 50; index++) {
+            resetPlayersOfAnotherShard(shard.gatewayA);
+            shard.advanceMillis(20);
+        }
+        shard.gatewayA.paused = false;
+        openQuestionAndAnswer();
+
+        assertRulingAfter(40_000, 44_000, Reason.UNCONFIRMED);
+    }
+
     @Test
     void playersWhoVanishedWhileTheirNodeWasFrozenAreNoMassLossWhenItResumes() {
         List<TestConnection> vanished = IntStream.range(0, 10)
