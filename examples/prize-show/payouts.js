@@ -77,6 +77,8 @@ export function settleHeldPayouts(ledger, reviewQueue) {
  */
 async function readSignedWin(host, keySet, roomId, question) {
   const ruling = await host.waitForRuling(roomId, question);
+  // A show pays its own winner, who may be in another room.
+  if (ruling.show_id) return undefined;
   const certificate = (await host.getCertificate(roomId, question)) ?? '';
   const { winner } = await verifyRuling(certificate, keySet, ruling);
   return winner === null ? undefined : { room_id: roomId, question, player_id: winner, certificate };

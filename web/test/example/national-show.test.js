@@ -7,6 +7,7 @@ import { tmpdir } from 'node:os';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
 import { after, before, test } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { readTransactions } from '../../../examples/prize-show/ledger.js';
 import { HostClient, verifyShowRuling } from '../../host-client/index.js';
 import { joinRoom } from '../../sdk/index.js';
@@ -15,7 +16,7 @@ import { startApprover } from './approver.js';
 import { installExample, runCommand } from './installation.js';
 /** @import { Player, Ruling } from '../../sdk/index.js' */
 
-Object.assign(globalThis, { document: { hidden: true } });
+Object.assign(globalThis, { document: { hidden: true, addEventListener() {} } });
 
 /** @type {Record<string, {reactionMs: number, choices: string}>} The correct choice is b. */
 const PLAYERS = {
@@ -169,6 +170,43 @@ for (const isHugeGame of [false, true]) {
     },
   );
 }
+
+test("a room's winner of a show's question is not paid", { timeout: 300_000 }, async (context) => {
+  // The installed copy resolves the host client's package.
+  const [{ Ledger }, { payWinners }, { ReviewQueue }] = await Promise.all(
+    ['ledger.js', 'payouts.js', 'reviews.js'].map((fileName) => import(join(exampleDirectory, fileName))),
+  );
+  const host = new HostClient({ urls: cluster.nodes.map((node) => node.http_url), apiKey: cluster.apiKey });
+  const { room_id } = await host.createRoom({});
+  const [{ token }] = await host.createTokens(room_id, ['steady']);
+  const player = joinPlayer(`#token=${token}`, PLAYERS.steady);
+  context.after(() => player.close());
+  await new Promise((resolve) => player.on('welcome', resolve));
+  const { show_id } = await host.shows.createShow({ room_ids: [room_id] });
+  await host.shows.openQuestion(show_id, 1, BODY);
+  assert.equal(
+    (await host.waitForRuling(room_id, (await host.shows.waitForRuling(show_id, 1)).question)).winner,
+    'steady',
+  );
+  await host.shows.closeShow(show_id);
+  await host.closeRoom(room_id);
+
+  const ledgerPath = join(workDirectory, 'show-room.jsonl');
+  const ledger = new Ledger(ledgerPath);
+  ledger.commitTransaction({ showId: 'rooms', roomIds: [room_id], paidRoomIds: [], payouts: [] });
+  const controller = new AbortController();
+  context.after(() => controller.abort());
+  const options = { ledger, reviewQueue: new ReviewQueue(workDirectory), keySet: await host.getSigningKeys() };
+  const consumption = payWinners(host, { id: 'rooms', prize_cents: 900 }, { ...options, signal: controller.signal });
+  while (!ledger.paidRoomIds.has(room_id)) await Promise.race([consumption, sleep(50)]);
+  controller.abort();
+  await consumption;
+
+  assert.deepEqual(
+    readTransactions(ledgerPath).flatMap(({ payouts, heldPayouts = [] }) => [...payouts, ...heldPayouts]),
+    [],
+  );
+});
 
 test('a restarted backend scores the sample show, and regrades it once', { timeout: 300_000 }, async (context) => {
   /** @type {Record<string, {reactionMs: number, choices: string[]}>} */
