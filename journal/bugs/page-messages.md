@@ -14,6 +14,7 @@ Found by a model tester who played as a host and as players.
 | After a node's crash, the projector kept its QR code | Only the code was compared | The host page projects its new address | `outages.spec.js` |
 | At a room's close, its screens named a show's leader as the winner | They showed the last standings of any kind | They use the room's own, and label a show's | `shows.spec.js` |
 | A slow reply to an opening removed two equal questions from the list | A refresh and the reply each removed one | Only the first of them does | `host-lost-replies.spec.js` |
+| Of two drafts with one prompt, an opening could remove the one with the other answer | Only prompts were compared | An equal answer key takes precedence | `host-drafts.spec.js` |
 | A saved list lost the bars of the answer `\|x\|` | A bar separates answers | It is escaped | `question-table.test.js` |
 | The export called ungraded answers wrong | It ignored the grading's state | It says `not_graded` | `host-dialogs.spec.js` |
 | A ranking showed 10 of 12 without saying so | | Its heading counts both | `player-layout.spec.js` |

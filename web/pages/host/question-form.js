@@ -88,7 +88,12 @@ export class QuestionForm {
       for await (const { question, body } of client.listQuestions(roomId, { after: after || undefined })) {
         if (!body || question > lastQuestion || question <= loadComparedQuestion()) continue;
         saveTabValue(this.#comparedQuestionName, question);
-        this.#draftList.removeDraft((draft) => hasPrompt(draft, body.prompt));
+        // The drafts of a picture round can differ only in their answers.
+        const matches = this.#draftList.drafts.filter((draft) => hasPrompt(draft, body.prompt));
+        const exactMatches = matches.filter(
+          (draft) => JSON.stringify(createQuestionBody(draft).correct_choices) === JSON.stringify(body.correct_choices),
+        );
+        this.#draftList.removeDraft((draft) => (exactMatches.length > 0 ? exactMatches : matches).includes(draft));
         this.#mediaForm.clearUsedFile(body.prompt);
       }
     }

@@ -79,3 +79,16 @@ test('a file that cannot be read changes nothing, and the message names the caus
   }
   await expect(host.drafts).toHaveText(['1. Kept']);
 });
+
+test('of two drafts with one prompt, the one whose answer was asked is removed', async ({ host, page, room }) => {
+  await host.openRoom(room.getHostUrl());
+  await host.importQuestions(
+    'Question,Choice 1,Choice 2,Correct\nWhose flag?,Italy,Peru,Italy\nWhose flag?,Italy,Peru,Peru\nLast,,,',
+  );
+  await expect(host.drafts).toHaveCount(3);
+
+  await room.openQuestion({ prompt: { text: 'Whose flag?', choices: ['Italy', 'Peru'] }, correct_choices: ['Peru'] });
+
+  await expect(host.drafts).toHaveCount(2);
+  await expect(page.getByLabel('Choice 1 is correct')).toBeChecked();
+});
