@@ -9,3 +9,4 @@
   The 30 s apply only if nodes share a host name. [The decision](../decisions/order-of-work-in-an-overload.md) has the measurements.
 - **Tests.** `StandbyPermitTest`, `NodeEndpointsTest`, `UtilizationMeterTest`, and the scenarios `standby-permit*.txt` and `standby-frozen-behind-proxy.txt`.
 - **Cost.** A ping with a permit is about 100 bytes longer. Nodes with their own host names behind one undersized proxy no longer get the 30 s.
+- **A regression of the fix,** found by a model tester: clients dropped the permits of those 30 s, and the next came after 62 s instead of 37 s. They now keep the last one.

@@ -2,7 +2,7 @@ import { CLOSE_CODE_SURPLUS } from './close-codes.js';
 import { ATTEMPT_TIMEOUT_MS, Connection } from './connection.js';
 import { EndpointProber } from './endpoint-prober.js';
 /** @import { EndpointList } from './endpoint-list.js' */
-/** @import { ClientMessage, Join, ServerMessage, Welcome } from './messages.js' */
+/** @import { ClientMessage, Join, Ping, ServerMessage, Welcome } from './messages.js' */
 
 const INITIAL_DELAY_MS = 1000;
 /** A failure affects many sessions, and those without a main connection must get their handshakes first. */
@@ -45,6 +45,8 @@ export class Standby {
   #joinedMainNode;
   /** The latest question whose prompt has arrived on `#connection`, or 0. */
   #hedgedQuestion = 0;
+  /** @type {Ping | undefined} Kept until the dial, which `#closingEndMs` can postpone. */
+  #unusedPermit;
   /** The dials since the last welcome. */
   #failedDialCount = 0;
   #backoffMs = INITIAL_BACKOFF_MS;
@@ -82,11 +84,14 @@ export class Standby {
       this.recordClose(connection);
       this.#handleLoss(connection);
     }
-    const isDialDue = permit
-      ? this.#urls.length > 0 && performance.now() >= this.#closingEndMs
-      : !main.needsStandbyPermit && performance.now() >= this.#nextDialAtMs;
-    if (!this.#connection && isDialDue) {
-      if (permit?.standby_endpoints?.length) this.#adoptUrls(main, permit.standby_endpoints);
+    if (this.#connection) return;
+    if (permit && this.#urls.length > 0) {
+      this.#unusedPermit = permit;
+      if (performance.now() >= this.#closingEndMs) this.#nextDialAtMs = -Infinity;
+    }
+    if ((this.#unusedPermit || !main.needsStandbyPermit) && performance.now() >= this.#nextDialAtMs) {
+      if (this.#unusedPermit?.standby_endpoints?.length) this.#adoptUrls(main, this.#unusedPermit.standby_endpoints);
+      this.#unusedPermit = undefined;
       this.#dialNextUrl(main);
     }
   }
@@ -141,6 +146,7 @@ export class Standby {
     this.#main = main;
     this.#mainWelcome = main.welcome;
     this.#urls = main.node && offeredUrls.length > 0 ? this.#endpoints.listStandbyUrls(offeredUrls, main) : [];
+    this.#unusedPermit = undefined;
     this.#failedDialCount = 0;
     this.#backoffMs = INITIAL_BACKOFF_MS;
     this.#scheduleDial(isAfterLoss ? DELAY_AFTER_LOSS_MS : INITIAL_DELAY_MS);

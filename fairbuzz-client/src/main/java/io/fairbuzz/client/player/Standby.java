@@ -67,6 +67,9 @@ final class Standby implements SessionConnection.Owner {
     /** The latest question whose prompt has arrived on {@link #connection}, or 0. */
     private int hedgedQuestion;
 
+    /** Kept until the dial, which {@link #closingEndMicros} can postpone. */
+    private ServerMessage.@Nullable Ping unusedPermit;
+
     /** The dials since the last welcome. */
     private int failedDialCount;
 
@@ -111,19 +114,19 @@ final class Standby implements SessionConnection.Owner {
             recordClose(connection, nowMicros);
             handleLoss(connection, nowMicros);
         }
-        boolean isDialDue = permit != null
-                ? !urls.isEmpty() && nowMicros >= closingEndMicros
-                : !currentMain.needsStandbyPermit && nowMicros >= nextDialMicros;
-        if (connection == null && isDialDue) {
-            if (permit != null && !permit.standbyEndpoints().isEmpty()) {
-                adoptUrls(currentMain, permit.standbyEndpoints());
+        if (connection == null && permit != null && !urls.isEmpty()) {
+            unusedPermit = permit;
+            nextDialMicros = nowMicros >= closingEndMicros ? nowMicros : nextDialMicros;
+        }
+        long dueMicros = unusedPermit != null || !currentMain.needsStandbyPermit ? nextDialMicros : NEVER;
+        if (connection == null && nowMicros >= dueMicros) {
+            if (unusedPermit != null && !unusedPermit.standbyEndpoints().isEmpty()) {
+                adoptUrls(currentMain, unusedPermit.standbyEndpoints());
             }
+            unusedPermit = null;
             dialNextUrl(nowMicros);
         }
-        if (connection != null) {
-            return connection.overdueMicros;
-        }
-        return currentMain.needsStandbyPermit ? NEVER : nextDialMicros;
+        return connection == null ? dueMicros : connection.overdueMicros;
     }
 
     /** Postpones the next dial if {@code closed}, which the session has just closed, was silent and may hold a proxy's slots. */
@@ -210,6 +213,7 @@ final class Standby implements SessionConnection.Owner {
         main = newMain;
         mainWelcome = welcome;
         urls.clear();
+        unusedPermit = null;
         failedDialCount = 0;
         if (welcome.node() != null && !welcome.standbyEndpoints().isEmpty()) {
             setUrls(newMain, welcome.standbyEndpoints());
