@@ -2,7 +2,7 @@
 import { fork } from 'node:child_process';
 import { once } from 'node:events';
 import { mkdtempSync, rmSync } from 'node:fs';
-import { tmpdir } from 'node:os';
+import { availableParallelism, tmpdir } from 'node:os';
 import { join, resolve } from 'node:path';
 import { parseArgs } from 'node:util';
 import { parsePositiveInteger } from '../../../bench/arguments.mjs';
@@ -16,7 +16,7 @@ import { ANSWER_WINDOW_MS, CORRECT_CHOICE, readSharedClock, ROUND_INTERVAL_MS, S
 /** @import { HostClient } from '../../../web/host-client/index.js' */
 /** @import { RoomQuestion, Round } from './report.js' */
 
-const PLAYERS_PER_WORKER = 4000;
+const MAX_PLAYERS_PER_WORKER = 4000;
 const CONCURRENT_CALL_COUNT = 64;
 /** Lets the players dial their standbys. */
 const SETTLE_MS = 5000;
@@ -62,8 +62,10 @@ async function startPlayers(host, roomIds) {
   const rooms = await mapConcurrently(roomIds, async (room_id) =>
     (await host.createTokens(room_id, playerIds)).map((grant) => ({ ...grant, room_id })),
   );
-  const length = Math.ceil((roomIds.length * playerIds.length) / PLAYERS_PER_WORKER);
-  const workers = Array.from({ length }, () => fork(join(import.meta.dirname, 'player-worker.js'), [checkout]));
+  const length = Math.ceil(
+    Math.max(availableParallelism() / 2, (roomIds.length * playerIds.length) / MAX_PLAYERS_PER_WORKER),
+  );
+  const workers = Array.from({ length }, () => fork(join(import.meta.dirname, 'player-worker.js')));
   workers.forEach((worker) => worker.on('exit', () => process.exit(2)));
   await Promise.all(
     workers.map((worker, seed) =>

@@ -1,6 +1,6 @@
-// A child process of main.js. It plays honest players on the SDK of the checkout in argv[2], and some of them depart.
-import { join } from 'node:path';
+// A child process of main.js. It plays honest players on the SDK, and some of them depart.
 import WebSocket from 'ws';
+import { joinRoom } from '../../../web/sdk/index.js';
 import { Random } from '../random.js';
 import { sleep } from '../time.js';
 import { CORRECT_CHOICE, ROUND_INTERVAL_MS, readSharedClock, STAYING_PLAYER_ID } from './schedule.js';
@@ -14,8 +14,6 @@ const DEPARTURES = Object.entries(DEPARTURE_COUNTS).flatMap(([name, count]) => A
 const SILENT_PERCENT = 2;
 const JOIN_BATCH_SIZE = 50;
 
-/** @type {typeof import('../../../web/sdk/index.js')} */
-const { joinRoom } = await import(join(process.argv[2], 'web/sdk/index.js'));
 /** @type {Map<string, DepartingPlayer>} */
 const playersByToken = new Map();
 /** @type {Map<string, RoomQuestion>} */

@@ -25,7 +25,7 @@ class GameMutationTest {
         PUBLISH_A_WITHHELD_RULING(
                 Game.Kind.BULK_OPENINGS,
                 "primary/delivery/RulingPublisher.java",
-                "withheldRanking = ranking;\n            return null;",
+                "announceEarlyClose(ranking, members);\n            return null;",
                 "",
                 "NOTHING_LEAKS"),
         REPLAY_A_WITHHELD_RULING(
@@ -37,8 +37,14 @@ class GameMutationTest {
         RELEASE_AT_A_FAILOVER(
                 Game.Kind.BULK_OPENINGS,
                 "primary/command/RulingReleaser.java",
-                ".openedLatest() + windowMicros",
-                ".openedLatest()",
+                "question, findWindowEnd(roomId, settings)",
+                "question, findWindowEnd(roomId, null)",
+                "NOTHING_LEAKS"),
+        RELEASE_ON_REQUEST_BEFORE_THE_WINDOW(
+                Game.Kind.BULK_OPENINGS,
+                "primary/command/RulingReleaser.java",
+                "!deferRelease(roomId, question)",
+                "true",
                 "NOTHING_LEAKS"),
         NEVER_RESUME_A_RELEASE(
                 Game.Kind.BULK_OPENINGS,

@@ -316,6 +316,19 @@ class WithheldRulingTest {
         assertThat(isLinkReady(2)).isFalse();
     }
 
+    @Test
+    void linkedRoomsOwnQuestionIsNoPartOfTheOpening() {
+        shard.openQuestion(1, 1000);
+        shard.advanceMillis(50);
+
+        var reply = shard.submitRequest(new HostRequest.PrepareOpenings(List.of(FIRST), settings, List.of(FIRST)));
+        shard.advanceMillis(10);
+
+        var prepared = (HostReply.OpeningsPrepared) reply.join();
+        assertThat(prepared.secretMicros()).isEqualTo(WINDOW_MILLIS * 1000);
+        assertThat(prepared.readyLinks()).isEmpty();
+    }
+
     private boolean isLinkReady(int question) {
         List<QuestionId> linked = List.of(new QuestionId(ROOM, question));
         var reply = shard.submitRequest(new HostRequest.PrepareOpenings(linked, settings, linked));

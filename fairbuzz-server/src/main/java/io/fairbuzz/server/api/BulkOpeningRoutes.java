@@ -121,8 +121,14 @@ final class BulkOpeningRoutes {
                                 questions,
                                 asked,
                                 questions.stream().filter(linked::contains).toList())));
+        // A body that withholds nothing, such as a buzzer's, often repeats. Only a request for failed rooms alone is
+        // then a retry.
+        boolean mayBeRetry =
+                asked.unwithheldSecretMicros() == null || unopenedQuestions.containsAll(opening.questions(), bodyHash);
         return new RevealBound(
-                requestsByShard, shards::callRooms, unopenedQuestions.findEarliestReveal(named, bodyHash));
+                requestsByShard,
+                shards::callRooms,
+                mayBeRetry ? unopenedQuestions.findEarliestReveal(named, bodyHash) : Long.MAX_VALUE);
     }
 
     /** During an upgrade, the default is that of release 0.4.0, and an explicit request gets {@code upgrade_incomplete}. */

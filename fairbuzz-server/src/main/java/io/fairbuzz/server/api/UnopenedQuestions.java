@@ -46,6 +46,10 @@ final class UnopenedQuestions {
         }
     }
 
+    synchronized boolean containsAll(List<QuestionId> questions, String bodyHash) {
+        return questions.stream().allMatch(id -> attempts.containsKey(new Key(id, bodyHash)));
+    }
+
     /**
      * Returns {@link Long#MAX_VALUE} unless a request that names {@code questions} is the retry of a known attempt. One that names
      * a later question of a room which that attempt opened is none: it has an equal body, and a room that skipped the first.

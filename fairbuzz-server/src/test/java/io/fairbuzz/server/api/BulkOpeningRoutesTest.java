@@ -170,6 +170,18 @@ class BulkOpeningRoutesTest {
         assertThat(releaseCount).hasValue(3);
     }
 
+    @Test
+    void repeatedBuzzerBodyIsARetryOnlyForFailedRoomsAlone() throws Exception {
+        questionBody = Map.of("prompt", "Buzz!");
+        failLateRoomBesideAReveal();
+
+        openQuestions(new QuestionId(LATE, 2), new QuestionId(LATER, 1));
+        assertThat(revealTimes.get(new QuestionId(LATER, 1))).isPositive();
+
+        openQuestions(new QuestionId(LATE, 2));
+        assertThat(revealTimes.get(new QuestionId(LATE, 2))).isNotPositive();
+    }
+
     private void failLateRoomBesideAReveal() throws Exception {
         busyRoomIds.add(LATE);
         secretMicros = 0;

@@ -182,17 +182,22 @@ final class RulingReleaser {
                 environment.getClockId(),
                 clock.readClock(),
                 revealAt - arrivedAt,
-                request.linkedQuestions().stream().filter(this::isReady).toList());
+                request.linkedQuestions().stream()
+                        .filter(id -> isReady(id, request.settings()))
+                        .toList());
     }
 
-    /** Returns whether {@code id} is opened, or can open now. */
-    private boolean isReady(QuestionId id) {
+    /** Returns whether {@code id} is opened as a part of the opening of {@code asked}, or can open now. */
+    private boolean isReady(QuestionId id, QuestionSettings asked) {
         Room room = state.findRoom(id.roomId());
-        return room != null
-                && (id.question() <= room.getLastQuestion()
-                        || (id.question() == room.getLastRuled() + 1
-                                && state.isPlayable(room)
-                                && state.getWithheldRulings().findQuestion(id.roomId()) == 0));
+        if (room == null) {
+            return false;
+        }
+        return id.question() <= room.getLastQuestion()
+                ? belongsToOpening(findSettings(room, id), asked, true)
+                : id.question() == room.getLastRuled() + 1
+                        && state.isPlayable(room)
+                        && state.getWithheldRulings().findQuestion(id.roomId()) == 0;
     }
 
     /**
@@ -212,7 +217,7 @@ final class RulingReleaser {
             return Long.MAX_VALUE;
         }
         QuestionSettings opened = findSettings(room, id);
-        if (!linked && (opened == null || !mayBeSameQuestion(opened, asked))) {
+        if (!belongsToOpening(opened, asked, linked)) {
             return Long.MAX_VALUE;
         }
         Long proposedEarliest = ages.findLastOpeningTime(id.roomId(), room.getOpenQuestion() == null, arrivedAt);
@@ -231,6 +236,13 @@ final class RulingReleaser {
         return proposedEarliest
                 - HeadStart.computeMicros(opened.answerWindowMicros(), secretMicros)
                 + Math.min(opened.answerWindowMicros(), asked.answerWindowMicros());
+    }
+
+    /** A link covers any body of a bulk opening, but not a question that the room has asked alone under the same number. */
+    private static boolean belongsToOpening(@Nullable QuestionSettings opened, QuestionSettings asked, boolean linked) {
+        return opened == null
+                ? linked
+                : (linked && opened.findSecretMicros() != null) || mayBeSameQuestion(opened, asked);
     }
 
     /** Includes every retry. Its prompt may be formatted differently, and the hash that shows this also covers a room's allowlist. */
