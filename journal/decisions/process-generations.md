@@ -19,6 +19,11 @@ The reports that admit a replica intersect every quorum, so the predecessor comm
 **A former machine that restarts** has the highest generation, and would evict its successor, whose service would then evict it in turn. So a higher generation counts only once a node's own connection
 to that address has reached it. While the connection still leads to the earlier process, the newer one is refused altogether.
 
+**Wrong first version.** Any outbound connection counted, and a node without a record accepted the first process that it met. A model tester gave the seeds the machines' own addresses and advertised a name:
+a restarted node dialed the former machine first, the successor exited, and with one lost disk 6 of 6 rulings were ruled again. A connection through a seed's address now only
+starts a second one to the advertised address. If nothing answers there for 15 s, the seed's process counts, because a cluster may be connected only through its seeds. That equals
+the takeover of a node that is down.
+
 **A node that loses its disk** learns the generations from its other peers' handshakes.
 
 **Different addresses** have separate generations, because the map orders those. Otherwise a node that is cut off with a former machine could later evict the registered process.
@@ -26,4 +31,4 @@ to that address has reached it. While the connection still leads to the earlier 
 **Cost.** One synced write at each start, and one on each peer, which delays the first report by a round. After a machine's crash, a peer needs up to 3 s to give up its connection to the predecessor.
 A node that cannot dial a restarted peer no longer replicates with it. Each replication message costs a few more hash lookups.
 
-**Limit.** A node with an empty disk that gets a superseded process's report before its first handshake with any other peer can count that report in its first round.
+**Limit.** A node with an empty disk whose own lookup of the name leads to a superseded process, and that gets its report before its first handshake with any other peer, can count that report in its first round.

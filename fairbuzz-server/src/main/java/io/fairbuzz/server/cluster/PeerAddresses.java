@@ -153,6 +153,21 @@ public final class PeerAddresses implements AddressResolver, AddressCheck {
         return address == null ? null : address.toUnresolvedAddress();
     }
 
+    @Override
+    public @Nullable InetSocketAddress findAdvertisedAddress(String nodeId, String advertisedAddress) {
+        HostPort address = routes.get(nodeId);
+        if (address == null && !advertisedAddress.isEmpty()) {
+            address = HostPort.parse(advertisedAddress);
+        }
+        return address == null ? null : address.toUnresolvedAddress();
+    }
+
+    @Override
+    public boolean hasAddress(String nodeId) {
+        return view.findMember(nodeId) != null
+                || Stream.of(routes, seedAddresses, reportedAddresses).anyMatch(known -> known.containsKey(nodeId));
+    }
+
     private @Nullable HostPort selectAddress(String nodeId) {
         HostPort seedAddress = seedAddresses.get(nodeId);
         Member member = view.findMember(nodeId);

@@ -30,7 +30,9 @@ record Connector(
         this(sslContext, resolver, sourceAddress, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
     }
 
-    void connect(Channel channel, Destination destination, ChannelPromise promise) {
+    /** Returns the address that it dials. */
+    @Nullable
+    InetSocketAddress connect(Channel channel, Destination destination, ChannelPromise promise) {
         InetSocketAddress address = switch (destination) {
             case Destination.Node node -> resolver.findAddress(node.nodeId());
             case Destination.Address seed -> seed.address();
@@ -50,6 +52,7 @@ record Connector(
                 }
             });
         }
+        return address;
     }
 
     /** Repeats {@code request} while it is not delivered, once for each further address of the name. */

@@ -106,13 +106,12 @@ public final class ProcessGenerations {
         return generation < getHighestGeneration(key);
     }
 
-    /** Returns whether the process would supersede another, and no node is known to have reached it at its address. */
+    /** Returns whether the process is one that no node is known to have reached at its address. */
     boolean needsConfirmation(String key, long generation) {
-        long highestGeneration = getHighestGeneration(key);
-        return highestGeneration != 0 && generation > highestGeneration;
+        return generation > getHighestGeneration(key);
     }
 
-    /** A connection that this node has opened leads to the process, so a former machine's restarted service is never confirmed. */
+    /** A connection that this node has opened to the advertised address leads to the process, so a former machine's restarted service is never confirmed. */
     synchronized void confirmProcess(String key, long generation) {
         if (acceptedGenerations.containsKey(key)) {
             acceptProcess(key, generation);

@@ -1,5 +1,7 @@
 package io.fairbuzz.server.transport;
 
+import org.junit.jupiter.api.Tag;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.server.replication.replica.TestGroup;
@@ -35,6 +37,7 @@ class SupersededProcessTest {
             NettyNodeTransport transport,
             InetSocketAddress address,
             Map<String, InetSocketAddress> resolvedAddresses,
+            Map<String, InetSocketAddress> seedAddresses,
             CompletableFuture<String> fatalError) {}
 
     @TempDir
@@ -112,6 +115,38 @@ class SupersededProcessTest {
     }
 
     @Test
+    void formerMachineAtASeedsAddressGivesNoReportToANodeWithAnEmptyDisk() throws IOException {
+        TestProcess current = startProcess("n2", "current", 1_000);
+        TestProcess former = startProcess("n2", "former", 2_000);
+        former.transport.registerRequestHandler(MessageType.RAFT_RECOVERY, (_, _) -> CompletableFuture.completedFuture(new byte[] {9}));
+        TestProcess peer = startProcess("n1", "n1", 3_000);
+        connectProcesses(peer, current);
+        peer.seedAddresses.put("n2", former.address);
+        former.resolvedAddresses.put("n1", peer.address);
+
+        TestGroup.waitUntil("the current process reports", () -> {
+            byte[] report = peer.transport.request("n2", MessageType.RAFT_RECOVERY, new byte[] {1}, TIMEOUT).exceptionally(_ -> null).join();
+            assertThat(report).isNotEqualTo(new byte[] {9});
+            return report != null;
+        });
+
+        assertThat(isAnswered(former, "n1", MessageType.RAFT_RECOVERY)).isFalse();
+        assertThat(current.fatalError).isNotDone();
+    }
+
+    @Test
+    @Tag("slow")
+    void processAtASeedsAddressCountsIfNothingAnswersAtTheAdvertisedOne() throws IOException {
+        TestProcess peer = startProcess("n1", "n1", 1_000);
+        TestProcess seed = startProcess("n2", "n2", 1_000);
+        peer.seedAddresses.put("n2", seed.address);
+        seed.resolvedAddresses.put("n1", peer.address);
+
+        assertThat(isAnswered(peer, "n2", MessageType.RAFT)).isFalse();
+        TestGroup.retryUntilSuccess("n2 answers", () -> peer.transport.request("n2", MessageType.RAFT, new byte[1], TIMEOUT).thenRun(() -> {}));
+    }
+
+    @Test
     void reportWaitsUntilTheGenerationIsStored() throws IOException {
         Queue<Runnable> writes = new ConcurrentLinkedQueue<>();
         writeExecutor = writes::add;
@@ -131,7 +166,7 @@ class SupersededProcessTest {
         TestProcess peer = startProcess("n1", "n1", 1_000);
         TestProcess first = startProcess("n2", "first", 1_000);
         connectProcesses(peer, first);
-        waitForReport(first, "n1"); // The peer has not dialed this process.
+        waitForReport(first, "n1");
         CompletableFuture<byte[]> acknowledgement = new CompletableFuture<>();
         AtomicBoolean isQueued = new AtomicBoolean();
         peer.transport.registerRequestHandler(MessageType.RAFT_SNAPSHOT, (_, _) -> {
@@ -144,6 +179,8 @@ class SupersededProcessTest {
 
         TestProcess second = startProcess("n2", "second", 2_000);
         connectProcesses(peer, second);
+        // Reaches the successor, and leaves the connections with the predecessor open.
+        peer.transport.requestAddress(second.address, MessageType.CONTROL, new byte[1], TIMEOUT);
         waitForReport(second, "n1");
         acknowledgement.complete(new byte[1]);
 
@@ -184,8 +221,28 @@ class SupersededProcessTest {
     private TestProcess startProcess(String nodeId, String diskName, long startSeconds) throws IOException {
         Map<String, InetSocketAddress> resolvedAddresses = new ConcurrentHashMap<>();
         CompletableFuture<String> fatalError = new CompletableFuture<>();
+        Map<String, InetSocketAddress> seedAddresses = new ConcurrentHashMap<>();
+        AtomicInteger dialCount = new AtomicInteger();
+        AddressResolver resolver = new AddressResolver() {
+            @Override
+            public InetSocketAddress findAddress(String peerId) {
+                return dialCount.getAndIncrement() % 2 == 0 && seedAddresses.containsKey(peerId)
+                        ? seedAddresses.get(peerId)
+                        : resolvedAddresses.get(peerId);
+            }
+
+            @Override
+            public InetSocketAddress findAdvertisedAddress(String peerId, String advertisedAddress) {
+                return resolvedAddresses.get(peerId);
+            }
+
+            @Override
+            public boolean hasAddress(String peerId) {
+                return resolvedAddresses.containsKey(peerId) || seedAddresses.containsKey(peerId);
+            }
+        };
         NettyNodeTransport transport = new NettyNodeTransport(
-                AUTHORITY.issue(nodeId), resolvedAddresses::get, null, new SimpleMeterRegistry());
+                AUTHORITY.issue(nodeId), resolver, null, new SimpleMeterRegistry());
         transport.setProcessCheck(nodeId + ":1", (_, _) -> true);
         transport.setGenerations(new ProcessGenerations(
                 Files.createDirectories(directory.resolve(diskName)),
@@ -200,6 +257,7 @@ class SupersededProcessTest {
                 transport,
                 transport.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)),
                 resolvedAddresses,
+                seedAddresses,
                 fatalError);
         processes.add(process);
         return process;
