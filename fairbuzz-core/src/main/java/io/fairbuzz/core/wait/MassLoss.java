@@ -119,9 +119,14 @@ final class MassLoss {
             }
         }
         lossesByNode.values().removeIf(Deque::isEmpty);
-        int returnedCount = returnedMembers.size();
-        int usualCount = (missingMembers.size() + returnedCount) / PLAYERS_PER_USUAL_DEPARTURE;
-        if (!areJoinsBlocked(missingMembers.size(), usualCount, returnedCount)) {
+        int usualCount = (missingMembers.size() + returnedMembers.size()) / PLAYERS_PER_USUAL_DEPARTURE;
+        int joinCount = (int) returnedMembers.stream()
+                .filter(member -> member.rejoined)
+                .limit(MassLossDetector.MIN_PLAYER_COUNT)
+                .count();
+        // While connections are still ending, a member may have returned on one that is about to end too.
+        boolean spreading = lastMassLossAt > now - MassLossDetector.MAX_REPORT_DELAY_MICROS;
+        if (!spreading && !areJoinsBlocked(missingMembers.size(), usualCount, joinCount)) {
             for (PlayerWait<?> member : missingMembers) {
                 member.blockedAt = now;
                 member.timer.scheduleNoLaterThan(now);

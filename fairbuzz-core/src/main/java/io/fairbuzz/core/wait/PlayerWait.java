@@ -30,6 +30,9 @@ public final class PlayerWait<C extends ConnectionState> {
 
     long standbyEndedAt = Long.MIN_VALUE;
 
+    /** Whether a new connection has joined since the last loss began. A frame on an old one does not show that joins get through. */
+    boolean rejoined;
+
     /** When a gateway replayed a connection although the player had timed out, unless they have joined since. */
     long revivedAt = Long.MIN_VALUE;
 

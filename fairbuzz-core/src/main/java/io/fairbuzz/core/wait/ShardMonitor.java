@@ -99,7 +99,7 @@ public final class ShardMonitor {
     private @Nullable PlayerWait<?> lastLostPlayer;
     private long lastLostPlayerAt = Long.MIN_VALUE;
     private boolean departed;
-    /** When a member of a mass reset last returned. */
+    /** When a member of a mass reset last joined again. */
     private long massResetReturnAt = Long.MIN_VALUE;
 
     private boolean inOutage;
@@ -241,7 +241,14 @@ public final class ShardMonitor {
         connectionCount++;
         standbyJoinCount += connection.joinedAsStandby ? 1 : 0;
         returnedCount += !replayed && (connection.standby || missingPlayers.contains(wait)) ? 1 : 0;
-        recordReturn(wait);
+        if (!replayed) {
+            massResetReturnAt = wait.massReset && !wait.rejoined ? checkedAt : massResetReturnAt;
+            wait.rejoined = true;
+        }
+        // A replayed standby may be stalled. It is probed unless a main connection responds.
+        if (!replayed || !connection.standby) {
+            recordReturn(wait);
+        }
         setDisconnected(wait, false);
     }
 
@@ -250,14 +257,12 @@ public final class ShardMonitor {
         if (wait.lostAt == Timeouts.NEVER) {
             wait.lostAt = now;
             wait.closedInAlarm = false;
+            wait.rejoined = false;
         }
     }
 
     /** Call when the player joins, or a silent connection of theirs responds. */
     void recordReturn(PlayerWait<?> wait) {
-        if (wait.massReset && wait.lostAt != Timeouts.NEVER) {
-            massResetReturnAt = checkedAt;
-        }
         wait.lostAt = Timeouts.NEVER;
         massLoss.recordReturn(wait);
     }

@@ -269,6 +269,7 @@ public final class WaitPolicy {
                 wait.rejoinExpected = true;
             }
             wait.silentAt = now;
+            monitor.recordPlayerLoss(wait, now);
             for (ConnectionState connection : wait.connections) {
                 connection.liveness = connection.liveness.isTimedOut() ? connection.liveness : Liveness.SILENT;
             }

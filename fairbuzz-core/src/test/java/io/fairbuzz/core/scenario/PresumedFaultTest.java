@@ -6,6 +6,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.CloseEvidence.Reason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.RulingSummary;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -392,6 +393,49 @@ class PresumedFaultTest {
         openQuestionAndAnswer();
 
         assertRulingAfter(40_000, 44_000, Reason.UNCONFIRMED);
+    }
+
+    /** The neighbors answer the probe of their standby, which is reset 300 ms later. One neighbor may also keep it. */
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "20, true"})
+    void replyOnAStandbyDoesNotEndAMassLoss(int neighborCount, boolean resetsStandbys) {
+        List<TestConnection> mains = IntStream.range(0, neighborCount)
+                .mapToObj(index -> shard.joinPlayer(shard.gatewayA, "neighbor" + index))
+                .toList();
+        List<TestConnection> standbys = IntStream.range(0, neighborCount)
+                .mapToObj(index -> shard.joinStandby(shard.gatewayB, "neighbor" + index))
+                .toList();
+        openQuestionAndAnswer();
+        mains.forEach(main -> main.session.onPass(1, shard.now, shard.now));
+        missing.session.onClosed(false);
+        mains.forEach(main -> main.session.onClosed(false));
+        resetPlayersOfAnotherShard(shard.gatewayA);
+        shard.advanceMillis(300);
+        if (resetsStandbys) {
+            standbys.forEach(standby -> standby.session.onClosed(false));
+            resetPlayersOfAnotherShard(shard.gatewayB);
+        }
+
+        assertRulingAfter(42_000, 44_000, Reason.UNCONFIRMED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000", "5000"})
+    void stalledStandbyThatANewPrimaryInheritsIsPartOfAMassLoss(int failoverMillis) {
+        shard.joinSpectators(shard.gatewayB, 20);
+        List<TestConnection> stalled = new ArrayList<>();
+        IntStream.range(0, 10).forEach(index -> {
+            var spectator = new TestConnection(shard);
+            spectator.session = shard.gatewayB.core.joinSpectator(spectator, ShardFixture.ROOM, "stalled" + index);
+            stalled.add(spectator);
+        });
+        stalled.addAll(List.of(missing, shard.joinStandby(shard.gatewayB, "missing")));
+        openQuestionAndAnswer(600, () -> stalled.forEach(connection -> connection.silent = true));
+        shard.advanceMillis(failoverMillis);
+        shard.gatewayA.paused = true;
+        shard.failOver();
+
+        assertRulingAfter(37_000, 44_000, Reason.UNCONFIRMED);
     }
 
     @Test
