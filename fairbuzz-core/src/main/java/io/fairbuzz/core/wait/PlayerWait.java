@@ -50,6 +50,8 @@ public final class PlayerWait<C extends ConnectionState> {
     int settledQuestion;
     /** Whether a connection has ended without a close frame since the timeout began, and not for its silence. */
     boolean reset;
+    /** Whether the timeout began with a failover. */
+    boolean inherited;
     /** Whether the player was one of many whose connections were reset together. */
     boolean massReset;
     /** Whether a node has closed a connection since {@link #lostAt}, for a silence that was part of an alarm. */

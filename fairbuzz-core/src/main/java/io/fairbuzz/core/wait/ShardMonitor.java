@@ -279,12 +279,13 @@ public final class ShardMonitor {
      * version 5 has no report of one; nor has version 4, but there a wait that is cut short would leave no winner.
      */
     boolean mayBeInUnreportedMassLoss(PlayerWait<?> wait) {
-        return wait.lostAt != Timeouts.NEVER
-                && switch (wait.cause) {
-                    case CLOSED -> false;
-                    case LOST -> wait.reset && protocolVersion == NodeProtocol.VERSION_5;
-                    case NODE_FAULT -> massLoss.wasReportedSince(wait.lostAt - MAX_ELECTION_MICROS);
-                };
+        if (wait.lostAt == Timeouts.NEVER) {
+            return false;
+        }
+        // An earlier primary may have logged the first resets as departures.
+        return wait.inherited || wait.cause == PlayerWait.Cause.NODE_FAULT
+                ? massLoss.wasReportedSince(wait.lostAt - MAX_ELECTION_MICROS)
+                : wait.cause == PlayerWait.Cause.LOST && wait.reset && protocolVersion == NodeProtocol.VERSION_5;
     }
 
     /** Returns whether the last outage has hit more players than one party, or a node has reported a mass loss that may include one lost at {@code time}. */

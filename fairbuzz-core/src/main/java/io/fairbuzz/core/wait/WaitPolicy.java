@@ -211,6 +211,7 @@ public final class WaitPolicy {
     public void inheritSeat(PlayerWait<?> wait, boolean sessionEnded, boolean lostToFault, long now) {
         startTimeout(wait, sessionEnded ? Cause.CLOSED : Cause.NODE_FAULT, reconnectMicros, now);
         wait.rejoinExpected = true;
+        wait.inherited = true;
         if (!sessionEnded) {
             monitor.recordInheritedSeat(now);
         }
@@ -387,6 +388,7 @@ public final class WaitPolicy {
         wait.reset &= wait.running && cause != Cause.CLOSED;
         wait.massReset &= wait.running && cause != Cause.CLOSED;
         wait.crashed = false;
+        wait.inherited = false;
         monitor.recordPlayerLoss(wait, now);
         wait.running = true;
         wait.cause = cause;

@@ -6,6 +6,7 @@ import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.CloseEvidence.Reason;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.timing.RemoteReading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -436,6 +437,38 @@ class PresumedFaultTest {
         shard.failOver();
 
         assertRulingAfter(37_000, 44_000, Reason.UNCONFIRMED);
+    }
+
+    /** The two resets look like a crash, which is logged as a departure before the node reports the mass loss. */
+    @Test
+    void failoverJustAfterTheFirstResetsOfAMassLossLeavesTheWinnerUnverified() {
+        TestConnection standby = shard.joinStandby(shard.gatewayB, "missing");
+        shard.advanceMillis(10_000);
+        openQuestionAndAnswer();
+        standby.session.onClosed(false);
+        missing.session.onClosed(false);
+        shard.advanceMillis(200);
+        shard.stopLeading();
+        resetPlayersOfAnotherShard(shard.gatewayB);
+        shard.failOver();
+
+        assertRulingAfter(8000, 10_000, Reason.UNCONFIRMED);
+    }
+
+    /** Spectators stand for the players of other shards. */
+    @Test
+    void connectionsThatDiedWhileTheirNodeWasFrozenRaiseNoAlarm() {
+        List<TestConnection> vanished = shard.joinSpectators(shard.gatewayA, 10);
+        shard.advanceMillis(5000);
+        shard.gatewayA.paused = true;
+        vanished.forEach(connection -> connection.silent = true);
+        shard.advanceMillis(30_000);
+        shard.gatewayA.paused = false;
+        shard.advanceMillis(20_000);
+
+        assertThat(vanished).allMatch(connection -> connection.frames.contains("close IDLE_TIMEOUT"));
+        assertThat(shard.gatewayA.silenceMonitor.getAlarmMicros()).isZero();
+        assertThat(shard.gatewayA.silenceMonitor.getMassLossAt()).isEqualTo(RemoteReading.NONE);
     }
 
     @Test

@@ -9,7 +9,8 @@ record ProcessProbe(TransportLoop loop, PeerProcess claimant) {
     void sendProbe() {
         Destination.Node node = new Destination.Node(claimant.nodeId());
         OutboundConnection connection = loop.findOutbound(node);
-        boolean isIndirect = connection != null && connection.findPeerProcess() != null && !connection.isAtAdvertisedAddress();
+        boolean isIndirect =
+                connection != null && connection.findPeerProcess() != null && !connection.isAtAdvertisedAddress();
         Destination address = findAdvertisedDestination();
         boolean hasAddress = loop.connector.resolver().hasAddress(claimant.nodeId());
         if (hasAddress) {
@@ -28,12 +29,14 @@ record ProcessProbe(TransportLoop loop, PeerProcess claimant) {
 
     private boolean leadsToRival(Destination destination) {
         OutboundConnection connection = loop.findOutbound(destination);
-        PeerProcess reached = connection != null && connection.isAtAdvertisedAddress() ? connection.findPeerProcess() : null;
+        PeerProcess reached =
+                connection != null && connection.isAtAdvertisedAddress() ? connection.findPeerProcess() : null;
         return reached != null && reached.key().equals(claimant.key()) && reached.generation() != claimant.generation();
     }
 
     private @Nullable Destination findAdvertisedDestination() {
-        InetSocketAddress address = loop.connector.resolver().findAdvertisedAddress(claimant.nodeId(), claimant.address());
+        InetSocketAddress address =
+                loop.connector.resolver().findAdvertisedAddress(claimant.nodeId(), claimant.address());
         return address == null ? null : new Destination.Address(address);
     }
 }

@@ -1,7 +1,5 @@
 package io.fairbuzz.server.transport;
 
-import org.junit.jupiter.api.Tag;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.server.replication.replica.TestGroup;
@@ -22,7 +20,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,14 +118,18 @@ class SupersededProcessTest {
     void formerMachineAtASeedsAddressGivesNoReportToANodeWithAnEmptyDisk() throws IOException {
         TestProcess current = startProcess("n2", "current", 1_000);
         TestProcess former = startProcess("n2", "former", 2_000);
-        former.transport.registerRequestHandler(MessageType.RAFT_RECOVERY, (_, _) -> CompletableFuture.completedFuture(new byte[] {9}));
+        former.transport.registerRequestHandler(
+                MessageType.RAFT_RECOVERY, (_, _) -> CompletableFuture.completedFuture(new byte[] {9}));
         TestProcess peer = startProcess("n1", "n1", 3_000);
         connectProcesses(peer, current);
         peer.seedAddresses.put("n2", former.address);
         former.resolvedAddresses.put("n1", peer.address);
 
         TestGroup.waitUntil("the current process reports", () -> {
-            byte[] report = peer.transport.request("n2", MessageType.RAFT_RECOVERY, new byte[] {1}, TIMEOUT).exceptionally(_ -> null).join();
+            byte[] report = peer.transport
+                    .request("n2", MessageType.RAFT_RECOVERY, new byte[] {1}, TIMEOUT)
+                    .exceptionally(_ -> null)
+                    .join();
             assertThat(report).isNotEqualTo(new byte[] {9});
             return report != null;
         });
@@ -143,7 +147,11 @@ class SupersededProcessTest {
         seed.resolvedAddresses.put("n1", peer.address);
 
         assertThat(isAnswered(peer, "n2", MessageType.RAFT)).isFalse();
-        TestGroup.retryUntilSuccess("n2 answers", () -> peer.transport.request("n2", MessageType.RAFT, new byte[1], TIMEOUT).thenRun(() -> {}));
+        TestGroup.retryUntilSuccess(
+                "n2 answers",
+                () -> peer.transport
+                        .request("n2", MessageType.RAFT, new byte[1], TIMEOUT)
+                        .thenRun(() -> {}));
     }
 
     @Test
@@ -241,8 +249,8 @@ class SupersededProcessTest {
                 return resolvedAddresses.containsKey(peerId) || seedAddresses.containsKey(peerId);
             }
         };
-        NettyNodeTransport transport = new NettyNodeTransport(
-                AUTHORITY.issue(nodeId), resolver, null, new SimpleMeterRegistry());
+        NettyNodeTransport transport =
+                new NettyNodeTransport(AUTHORITY.issue(nodeId), resolver, null, new SimpleMeterRegistry());
         transport.setProcessCheck(nodeId + ":1", (_, _) -> true);
         transport.setGenerations(new ProcessGenerations(
                 Files.createDirectories(directory.resolve(diskName)),
