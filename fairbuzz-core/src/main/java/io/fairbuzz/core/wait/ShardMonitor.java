@@ -283,9 +283,10 @@ public final class ShardMonitor {
             return false;
         }
         // An earlier primary may have logged the first resets as departures.
-        return wait.inherited || wait.cause == PlayerWait.Cause.NODE_FAULT
-                ? massLoss.wasReportedSince(wait.lostAt - MAX_ELECTION_MICROS)
-                : wait.cause == PlayerWait.Cause.LOST && wait.reset && protocolVersion == NodeProtocol.VERSION_5;
+        if (wait.inherited || wait.cause == PlayerWait.Cause.NODE_FAULT) {
+            return massLoss.wasReportedSince(wait.lostAt - MAX_ELECTION_MICROS);
+        }
+        return wait.cause == PlayerWait.Cause.LOST && wait.reset && protocolVersion == NodeProtocol.VERSION_5;
     }
 
     /** Returns whether the last outage has hit more players than one party, or a node has reported a mass loss that may include one lost at {@code time}. */
