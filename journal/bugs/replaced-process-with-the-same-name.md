@@ -18,3 +18,13 @@ Both were found by a model tester on real processes, after [the first fix](two-p
 - **Fix.** When a process at an unregistered address appears, the node asks the registered address once a second who runs there. While the member answers, connections to the other
   process are closed, only the registered address is dialed, and no other is accepted. Without an answer nothing changes, so a cluster whose addresses have all changed still starts.
 - **Test.** `HandshakeTest`, `PeerAddressesTest`. In the tester's script, the node is ready 4 s after its start.
+
+## The former machine took its ID back
+
+- **Found by** a model tester who tried to break these fixes. The earlier code had it too.
+- **Symptom.** A replaced machine booted, exited, and was restarted by its service. Its successor was down, so the map registered it again. With one lost disk, its old one made a quorum, and 6 of 6 rulings were ruled again.
+- **Cause.** The exit left no mark, so the next start was an ordinary change of address.
+- **Fix.** The node first writes the file `taken-over`, and refuses to start while that exists. Marking its replicas as wiped was rejected: it would take the ID, and the successor with the only copy would then exit.
+- **Cost.** Using that directory again takes the operator's deletion of the file.
+- **Limit.** A former machine that never learns of the takeover, or that has its successor's name, still passes for the node with an old disk once the successor is down. One other lost disk can then lose rulings, as with any two bad disks of three.
+- **Test.** `ClusterIdentityTest`, `NodeIdTakeoverIT`.

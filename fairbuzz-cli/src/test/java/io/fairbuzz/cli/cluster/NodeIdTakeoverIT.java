@@ -59,6 +59,7 @@ class NodeIdTakeoverIT extends ClusterFixture {
             original.waitUntilExited();
 
             assertThat(original.getLogPath()).content().contains("FATAL", "has taken over node.id=" + NODE_ID);
+            assertThat(directory.resolve(NODE_ID + "/data/taken-over")).exists();
             waitUntilHealthy(6);
             assertThat(host.awaitRuling(expectedRuling.roomId(), 1).join()).isEqualTo(expectedRuling);
         }

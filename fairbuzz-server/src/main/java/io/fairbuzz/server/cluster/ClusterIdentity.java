@@ -1,5 +1,6 @@
 package io.fairbuzz.server.cluster;
 
+import io.fairbuzz.protocol.files.DurableFiles;
 import io.fairbuzz.server.FatalError;
 import io.fairbuzz.server.cluster.map.MapChange;
 import io.fairbuzz.server.cluster.map.MapFile;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  * tell a foreign log from a newer one, and would copy it over the intact replicas. Thread-safe.
  */
 public final class ClusterIdentity {
+    private static final String TAKEOVER_FILE_NAME = "taken-over";
+
     private final Path dataDirectory;
     private final String nodeId;
     private final Consumer<String> onBound;
@@ -47,6 +50,12 @@ public final class ClusterIdentity {
 
     /** Reads the cluster ID, and fails unless the stored map and all stored replicas agree on it and on their owners. */
     public synchronized void verifyDirectory() throws IOException {
+        Path takeoverFile = dataDirectory.resolve(TAKEOVER_FILE_NAME);
+        if (Files.exists(takeoverFile)) {
+            throw new IOException("another machine has taken over node.id=" + nodeId + ", so " + dataDirectory
+                    + " is an old copy. Stop this service for good, or start it with an empty data directory."
+                    + " Delete " + takeoverFile + " only if every other replica is intact, or this is the last copy");
+        }
         Directories.finishDeletion(dataDirectory);
         Directories.finishDeletion(dataDirectory.resolve("shards"));
         MapChange map = MapFile.findSnapshot(dataDirectory);
@@ -67,6 +76,11 @@ public final class ClusterIdentity {
             clusterId = storedClusterId;
             onBound.accept(clusterId);
         }
+    }
+
+    /** Keeps later processes from taking the node ID back while its successor is down. Their replicas would pass as possibly current. */
+    void recordTakeover() throws IOException {
+        DurableFiles.replaceFile(dataDirectory.resolve(TAKEOVER_FILE_NAME), new byte[0]);
     }
 
     /** Binds a new directory to the cluster of the first map. Halts the process if it belongs to another. */

@@ -99,9 +99,13 @@ final class LocalReplicas {
             throw new IllegalStateException("the cluster writes protocol version " + map.protocolVersion
                     + ", but this release supports " + ProtocolVersions.SUPPORTED);
         }
+        boolean isTakenOver = wasRegistered && !isRegistered(map) && map.findMember(node.nodeId()) != null;
+        if (isTakenOver) {
+            identity.recordTakeover();
+        }
         // After a takeover, the stored map keeps the next process at this address from starting its shards.
         storeMapIfRelevant(map);
-        if (wasRegistered && !isRegistered(map) && map.findMember(node.nodeId()) != null) {
+        if (isTakenOver) {
             // Two processes with one ID would have one vote each.
             throw new IllegalStateException("a node at another address has taken over node.id=" + node.nodeId());
         }

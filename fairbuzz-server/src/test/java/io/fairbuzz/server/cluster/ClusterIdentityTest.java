@@ -56,6 +56,18 @@ class ClusterIdentityTest {
     }
 
     @Test
+    void directoryWhoseNodeIdWasTakenOverIsRefusedUntilItsMarkerIsDeleted() throws IOException {
+        Path own = createDataDirectory("own", "one", "n1");
+        createIdentity(own, "n1").recordTakeover();
+
+        assertThatThrownBy(createIdentity(own, "n1")::verifyDirectory)
+                .hasMessageContaining("has taken over node.id=n1");
+
+        Files.delete(own.resolve("taken-over"));
+        createIdentity(own, "n1").verifyDirectory();
+    }
+
+    @Test
     void replicaWithoutAnOwnerIsRefused() throws IOException {
         Path own = createDataDirectory("own", "one", "n1");
         Path log = own.resolve("shards/shard-0/raft/log");
