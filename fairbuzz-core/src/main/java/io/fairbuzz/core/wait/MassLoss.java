@@ -51,8 +51,10 @@ final class MassLoss {
         // covers it.
         long reportedSince = Math.min(now - MassLossDetector.getIntervalMicros(reset), reset ? now : wait.lostAt);
         Loss loss = new Loss(wait, reset, last, reportedSince, now);
+        // A proxy that has lost its state resets the player's other connection only at its next ping.
+        long earlierLossSince = Math.min(reportedSince, now - MassLossDetector.getIntervalMicros(false));
         if (reportTimesByNode.getOrDefault(nodeId, Long.MIN_VALUE) >= reportedSince
-                || (last && wait.massLossAt >= reportedSince)) {
+                || (last && wait.massLossAt >= earlierLossSince)) {
             addMember(loss);
         } else {
             lossesByNode.computeIfAbsent(nodeId, _ -> new ArrayDeque<>()).add(loss);

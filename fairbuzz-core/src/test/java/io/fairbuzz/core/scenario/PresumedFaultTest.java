@@ -355,17 +355,17 @@ class PresumedFaultTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 300", "300, 0"})
+    @CsvSource({"0, 300", "300, 0", "1800, 0"})
     void massLossCoversAPlayerWhoseStandbyItHits(int mainMillis, int standbyMillis) {
         TestConnection standby = shard.joinStandby(shard.gatewayB, "missing");
-        openQuestionAndAnswer();
+        openQuestionAndAnswer(4000);
         shard.runAfter(mainMillis, () -> missing.session.onClosed(false));
         shard.runAfter(standbyMillis, () -> {
             standby.session.onClosed(false);
             resetPlayersOfAnotherShard(shard.gatewayB);
         });
 
-        assertRulingAfter(42_000, 44_000, Reason.UNCONFIRMED);
+        assertRulingAfter(46_000, 47_500, Reason.UNCONFIRMED);
     }
 
     @Test
