@@ -24,7 +24,8 @@ a restarted node dialed the former machine first, the successor exited, and with
 starts a second one to the advertised address. If nothing answers there for 15 s, the seed's process counts, because a cluster may be connected only through its seeds. That equals
 the takeover of a node that is down.
 
-**A node that loses its disk** learns the generations from its other peers' handshakes.
+**A node that loses its disk** learns the generations from its other peers' handshakes. What a peer states about its own node ID is ignored: at first only its current address was,
+and a model tester halted a healthy node with a duplicate that had once advertised that node's address.
 
 **Different addresses** have separate generations, because the map orders those. Otherwise a node that is cut off with a former machine could later evict the registered process.
 

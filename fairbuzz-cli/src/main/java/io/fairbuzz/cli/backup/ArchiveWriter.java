@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends a cluster's changes to an archive, which holds all of its state. For one thread, except {@link #checkAndPruneArchive}. */
 final class ArchiveWriter {
+    private static final Duration MAX_IDLE_DURATION = Duration.ofMinutes(1);
+    private static final int MIN_IDLE_COMMITS_PER_HISTORY = 24;
+
     private final ChangeSource source;
     private final CommitLog log;
     private final DataObjects objects;
@@ -97,7 +100,9 @@ final class ArchiveWriter {
         Map<Integer, ArchiveCommit.Shard> shards = new TreeMap<>();
         cut.forEach((shard, part) -> shards.put(shard, advanceShard(shard, archived.get(shard), part, sequence, loss)));
         boolean isPoint = collected.isConsistent() && shards.values().stream().allMatch(shard -> shard.copy() != null);
-        if (parent == null || !shards.equals(archived) || (isPoint && !parent.isRestorable())) {
+        if (parent == null
+                || !shards.equals(archived)
+                || (isPoint && (!parent.isRestorable() || isIdleCommitDue(parent)))) {
             long earlierRestorable = parent == null || isHeadOrphaned ? 0 : parent.restorableSequence();
             ArchiveCommit commit = new ArchiveCommit(
                     BackupFile.FORMAT_VERSION,
@@ -144,10 +149,8 @@ final class ArchiveWriter {
             return false;
         }
         // A wall clock that has stepped forward would expire the whole history.
-        long maxEpochMillis = clock.getWallClock().millis() - history.toMillis();
         long maxFollowedMillis = clock.readFollowedMillis() - history.toMillis();
-        ArchiveCommit oldestPoint = log.findLastPoint(
-                commit -> commit.epochMillis() > maxEpochMillis || commit.followedMillis() > maxFollowedMillis);
+        ArchiveCommit oldestPoint = log.findLastPoint(commit -> commit.followedMillis() > maxFollowedMillis);
         if (oldestPoint != null) {
             long oldestSequence = Math.min(oldestPoint.getOldestNeededSequence(), point.getOldestNeededSequence());
             log.deleteBefore(oldestSequence);
@@ -156,6 +159,12 @@ final class ArchiveWriter {
             objects.deleteRun(log.readCommit(oldestSequence).changes());
         }
         return true;
+    }
+
+    /** A restarted follower forgets the time since the last commit, and would otherwise never expire the data of an idle cluster. */
+    private boolean isIdleCommitDue(ArchiveCommit parent) {
+        return clock.readFollowedMillis() - parent.followedMillis()
+                >= Math.min(MAX_IDLE_DURATION.toMillis(), history.toMillis() / MIN_IDLE_COMMITS_PER_HISTORY);
     }
 
     private ArchiveCommit.ObjectRun writeChanges(Map<Integer, ShardCut> cut, long sequence) throws IOException {

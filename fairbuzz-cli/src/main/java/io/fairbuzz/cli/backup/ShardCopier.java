@@ -16,6 +16,9 @@ import java.util.function.Consumer;
  * copy lacks what has been deleted or erased, so that data leaves the archive when the earlier objects expire. For one thread.
  */
 final class ShardCopier {
+    /** Between the clocks of two followers. */
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
     private final ChangeSource source;
     private final CheckpointOpener opener;
     private final DataObjects objects;
@@ -54,12 +57,16 @@ final class ShardCopier {
         head.shards().forEach(this::removeEndedCopy);
         head.shards().forEach((shard, state) -> {
             Copy copy = state.copy();
-            if (copy == null
-                    ? !copies.containsKey(shard)
-                    : copies.isEmpty() && clock.millis() - copy.epochMillis() >= maxCopyAge.toMillis()) {
+            if (copy == null ? !copies.containsKey(shard) : copies.isEmpty() && isCopyDue(copy)) {
                 copies.put(shard, executor.submit(() -> copyShard(shard, head.sequence())));
             }
         });
+    }
+
+    /** A copy from the future was started before a correction of the clock, so its age is unknown. */
+    private boolean isCopyDue(Copy copy) {
+        long ageMillis = clock.millis() - copy.epochMillis();
+        return ageMillis >= maxCopyAge.toMillis() || ageMillis < -MAX_CLOCK_SKEW.toMillis();
     }
 
     /** Keeps a finished copy that is ahead of {@code state}, for the next commit. */

@@ -162,6 +162,26 @@ class ArchiveWriterTest {
         assertThat(restorePoint(earlier)).isEqualTo(earlierState);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedRoomLeavesTheArchiveDespiteRestartsOrACorrectedClock(boolean restarts) throws Exception {
+        cluster.applyRecord(0, new LogRecord.InvitePlayers(ROOM, List.of("in-deleted-room")));
+        catchUp(writer);
+        clockError = restarts ? Duration.ZERO : Duration.ofDays(7);
+        catchUp(writer);
+        clockError = Duration.ZERO;
+        deleteRoom(0, ROOM);
+
+        for (int stepCount = 0; stepCount < 10; stepCount++) {
+            writer = restarts ? createWriter(store) : writer;
+            now = now.plus(HISTORY.dividedBy(4));
+            catchUp(writer);
+            assertThat(writer.checkAndPruneArchive()).isTrue();
+        }
+
+        assertThat(readAllData()).doesNotContain("in-deleted-room");
+    }
+
     @Test
     void pointsAfterACorrectedStepOfTheClockHaveTheirTrueTimes() throws Exception {
         catchUp(writer);

@@ -151,7 +151,7 @@ final class Handshaker {
             PeerProcess process = PeerProcess.fromHello(nodeId, peer);
             ProcessGenerations known = findGenerations(process);
             if (known != null) {
-                known.mergeGenerations(process.key(), peer.generationsByKey());
+                known.mergeGenerations(nodeId, peer.generationsByKey());
             }
             TransportException supersession = findSupersession(process);
             if (supersession != null) {

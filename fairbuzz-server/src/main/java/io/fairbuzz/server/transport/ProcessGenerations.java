@@ -83,17 +83,18 @@ public final class ProcessGenerations {
         return acceptedSnapshot;
     }
 
-    /** Takes a peer's {@link #getAcceptedGenerations}, and ignores its own entry. Halts if this process has been superseded. */
-    synchronized void mergeGenerations(String peerKey, Map<String, Long> generationsByKey) {
+    /** Takes a peer's {@link #getAcceptedGenerations}, and ignores those of its own node ID, which nobody has confirmed. Halts if this process has been superseded. */
+    synchronized void mergeGenerations(String peerNodeId, Map<String, Long> generationsByKey) {
+        String peerKeyPrefix = formatKey(peerNodeId, "");
         generationsByKey.forEach((key, generation) -> {
-            if (key.equals(peerKey) || generation <= getHighestGeneration(key)) {
+            if (key.startsWith(peerKeyPrefix) || generation <= getHighestGeneration(key)) {
                 return;
             }
             if (!key.equals(localKey)) {
                 highestGenerations.put(key, generation);
             } else if (hasReplicated) {
                 onFatalError.accept(
-                        "a later process has taken over " + localKey + ", according to " + peerKey
+                        "a later process has taken over " + localKey + ", according to node " + peerNodeId
                                 + ". If this machine was replaced, stop its service for good",
                         null);
             } else {

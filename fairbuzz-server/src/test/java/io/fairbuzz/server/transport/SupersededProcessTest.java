@@ -155,6 +155,25 @@ class SupersededProcessTest {
     }
 
     @Test
+    void duplicateThatOnceAdvertisedTheSameAddressSupersedesNobody() throws IOException {
+        TestProcess peer = startProcess("n1", "n1", 1_000);
+        TestProcess current = startProcess("n2", "current", 1_000);
+        connectProcesses(peer, current);
+        waitForReport(current, "n1");
+        startProcess("n2", "duplicate", 2_000).transport.close();
+
+        TestProcess duplicate = startProcess("n2", "n2:2", "duplicate", 3_000);
+        duplicate.resolvedAddresses.put("n1", peer.address);
+        TestGroup.waitUntil("n1 accepts the duplicate's connection", () -> duplicate.transport
+                .request("n1", MessageType.CONTROL, new byte[1], TIMEOUT)
+                .handle((_, failure) -> failure.getMessage().contains("no handler"))
+                .join());
+
+        waitForReport(current, "n1");
+        assertThat(current.fatalError).isNotDone();
+    }
+
+    @Test
     void reportWaitsUntilTheGenerationIsStored() throws IOException {
         Queue<Runnable> writes = new ConcurrentLinkedQueue<>();
         writeExecutor = writes::add;
@@ -227,6 +246,10 @@ class SupersededProcessTest {
     }
 
     private TestProcess startProcess(String nodeId, String diskName, long startSeconds) throws IOException {
+        return startProcess(nodeId, nodeId + ":1", diskName, startSeconds);
+    }
+
+    private TestProcess startProcess(String nodeId, String advertisedAddress, String diskName, long startSeconds) throws IOException {
         Map<String, InetSocketAddress> resolvedAddresses = new ConcurrentHashMap<>();
         CompletableFuture<String> fatalError = new CompletableFuture<>();
         Map<String, InetSocketAddress> seedAddresses = new ConcurrentHashMap<>();
@@ -251,10 +274,10 @@ class SupersededProcessTest {
         };
         NettyNodeTransport transport =
                 new NettyNodeTransport(AUTHORITY.issue(nodeId), resolver, null, new SimpleMeterRegistry());
-        transport.setProcessCheck(nodeId + ":1", (_, _) -> true);
+        transport.setProcessCheck(advertisedAddress, (_, _) -> true);
         transport.setGenerations(new ProcessGenerations(
                 Files.createDirectories(directory.resolve(diskName)),
-                ProcessGenerations.formatKey(nodeId, nodeId + ":1"),
+                ProcessGenerations.formatKey(nodeId, advertisedAddress),
                 Instant.ofEpochSecond(startSeconds),
                 writeExecutor,
                 (message, _) -> fatalError.complete(message)));
