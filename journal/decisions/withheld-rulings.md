@@ -102,7 +102,26 @@ declared its latencies invalid. It found no broken promise. No run without withh
 | Those who would otherwise have been verified | 1 |
 
 The head start was measured once for each version on a loaded machine, with 1,200 fiber players in 200 rooms and 8 bulk openings. The verified honest
-wins fell from 1,579 to 1,575 of 1,579, and the median lag of a prompt rose from 23 to 30 ms. It is not measured at 4,000 rooms.
+wins fell from 1,579 to 1,575 of 1,579, and the median lag of a prompt rose from 23 to 30 ms.
+
+`tools/promise-check/bulk/main.js` played 4,000 rooms on six nodes, with a 15 s window every 20 s, departures, and a node killed 20 ms after the call.
+Each client had 16 cores of a quiet machine for its nodes and players. Links had no added delay, and reactions were uniform from 1 to 4 s. The ranges are over three runs.
+
+| Rooms of 3 players, 4 questions | JavaScript, 0.5.0 | JavaScript, now | Java, 0.5.0 | Java, now |
+|---|---|---|---|---|
+| Verified wins | 93.6 to 94.5% | 88.2 to 89.5% | 93.4 to 94.0% | 88.8 to 88.9% |
+| Latest prompt of a punctual room | 702 ms | 683 ms | 1,421 ms | 1,258 ms |
+| False `may_follow_reveal` | 0 | 0 | 0 | 0 |
+
+| Rooms of 8 players, 10 questions, now | JavaScript | Java |
+|---|---|---|
+| Verified wins | 50.7 to 55.0% | 50.4 to 53.1% |
+| Latest prompt of a punctual room, in each run | 1,702, 1,459 and 1,654 ms | **2,323**, 1,954 and 1,933 ms |
+| False `may_follow_reveal` | 0 | 0 |
+
+One Java run missed the limit of 2 s, in 734 rooms of its first question. That was the first call of a new JVM, and it took 700 to 950 ms longer than the next ones in the median.
+From the second question on, the latest prompt in any Java run took 1,836 ms, in the kill's round. Eight Node.js processes run the players, so they read prompts late, and that counts as round trip:
+the shares say little about real phones. The larger runs of 0.5.0 failed for a bug of the tool, and were not repeated. Its smaller runs never had a late room, which is the case that it handles badly.
 
 ## Limits
 
@@ -112,6 +131,7 @@ wins fell from 1,579 to 1,575 of 1,579, and the median lag of a prompt rose from
 - If a shard with a named room does not reply within 2.5 s, the other rooms open then, and their wins are not verified.
 - The host clients link at least 64 rooms. If none can open at first, and one can when a delayed request arrives, that request does not see the earlier ones.
 - With `publish: "immediately"`, a win can follow another room's ruling. Only a query to every shard before each ruling could tell.
+- A linked room that another bulk opening has given the same question number counts as a part of this one, so no win is verified.
 - A deleted room reports a question only if its ruling was withheld.
 - In one request, a room that is free opens at once. If all others still await a release, they open late, and their wins are not verified.
 

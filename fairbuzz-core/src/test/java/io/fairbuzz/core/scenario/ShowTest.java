@@ -40,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -341,17 +342,29 @@ class ShowTest {
         assertThat(ana.eligible).isTrue();
     }
 
-    /** Each show looks at a busy room every 20 ms, so the delays cover both orders. */
+    /** Each show looks at a busy room every 20 ms, so the delays cover both orders. So do the IDs, after a failover. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 5, 10, 15})
-    void laterShowDoesNotTakeABusyRoomFromAnEarlierOne(int delayMillis) {
-        String laterShowId = "s0-fedcba9876543210";
+    @CsvSource({
+        "0, f, false",
+        "5, f, false",
+        "10, f, false",
+        "15, f, false",
+        "0, 0, true",
+        "0, 1, true",
+        "0, 2, true",
+        "0, f, true"
+    })
+    void laterShowDoesNotTakeABusyRoomFromAnEarlierOne(int delayMillis, String idDigit, boolean failsOver) {
+        String laterShowId = "s0-" + idDigit.repeat(16);
         show.submitRequest(
                 new HostRequest.CreateShow(new ShowDefinition(laterShowId, show.roomIds, 0), RoomMetadata.NONE));
         shard.openQuestion(1, 2000);
         show.openQuestion(1, false);
         show.scheduleQuestion(createSettings(1, false, 0, 0)
                 .withWithholding(Withholding.createForShow(new ShowLink(laterShowId, 1, false, 0, 0))));
+        if (failsOver) {
+            shard.failOver();
+        }
         shard.advanceMillis(300 + delayMillis);
         show.sendAnswer(ana, 300, null);
 

@@ -117,6 +117,11 @@ final class PartRound {
         stepTimer.scheduleNoLaterThan(TimerQueue.IMMEDIATELY);
     }
 
+    /** Returns a time before the show's opening. A root that has lost that time has failed since, so its question counts as the oldest. */
+    long getOpeningTime() {
+        return firstPromptEarliest == null ? Long.MIN_VALUE : firstPromptEarliest;
+    }
+
     boolean isSealed() {
         return unsealedRoomIds.isEmpty();
     }

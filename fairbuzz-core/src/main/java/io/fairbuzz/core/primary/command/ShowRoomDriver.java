@@ -17,6 +17,7 @@ import io.fairbuzz.core.show.RoomSeal;
 import io.fairbuzz.core.show.ShowRooms;
 import io.fairbuzz.core.timing.TimerQueue;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,11 +72,16 @@ final class ShowRoomDriver implements ShowRooms, ShowParts.Listener {
         return rounds.values().stream().anyMatch(round -> round.awaitsRoom(roomId));
     }
 
-    /** Shows get a room in the order of their arrival, or each could hold a room that the other awaits. */
+    /**
+     * Shows get a room in the order of their openings, or each could hold a room that the other awaits. After a failover, their
+     * requests arrive in any order.
+     */
     private boolean isReservedBefore(QuestionId id, String roomId) {
         return rounds.entrySet().stream()
-                .takeWhile(entry -> !entry.getKey().equals(id))
-                .anyMatch(entry -> entry.getValue().awaitsRoom(roomId));
+                .filter(entry -> entry.getValue().awaitsRoom(roomId))
+                .min(Comparator.comparingLong(entry -> entry.getValue().getOpeningTime()))
+                .filter(first -> !first.getKey().equals(id))
+                .isPresent();
     }
 
     @Override
