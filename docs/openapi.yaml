@@ -499,7 +499,7 @@ paths:
         The JWS has alg EdDSA, typ fairbuzz-certificate and the kid of a published key. Its payload has room_id,
         question, digest, body (null if release 0.1.0 ruled it), judgements, voided and winner, and
         judgements_may_be_missing in a restored room. It has room_closed: true once no judgement can follow. It is signed when read;
-        of two certificates, the one with more judgements is newer.
+        of two certificates, the one with more judgements is newer. A restore or `recover` can lose judgements and a room's close.
       responses:
         "200":
           description: The certificate of the current outcome.
@@ -546,7 +546,7 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 10000}}
         - name: replica
           in: query
-          description: Answer at once from this node's own store, with 200 or 503. Needs no quorum, but may lag behind a deletion.
+          description: Answer at once from this node's own store, with 200 or 503. Needs no quorum, but may lag behind a deletion. With a read-only key, the node first asks the leader whether the ruling is withheld.
           schema: {type: string, enum: [local]}
       responses:
         "200":
@@ -1254,7 +1254,7 @@ components:
       description: The token.
       content: {application/json: {schema: {$ref: "#/components/schemas/FencingToken"}}}
     Problem:
-      description: An RFC 9457 problem document. 429 and 503 carry Retry-After and are safe to retry.
+      description: An RFC 9457 problem document. 429 and 503 carry Retry-After and are safe to retry, but data_may_be_lost is permanent.
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     PlayerId:
