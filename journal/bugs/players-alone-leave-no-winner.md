@@ -22,11 +22,11 @@ A stall of every proxy sends the same bytes, so one of the two cases must get th
 |---|---|
 | Never rank | Five people in a pub get no winner, despite their receipts |
 | Always rank at the time limit | An outage of a whole cluster would name thousands of doubtful winners |
-| **Rank if at most 7 players were cut off, and no node saw a mass loss** | Chosen. It is the threshold that already separates a party from a fault |
+| Rank if at most 7 players were cut off, and no node saw a mass loss | Built, and withdrawn: [the patch](../../experiments/last-clients/rank-a-party.patch) |
 
-This replaces the first row's rule and its pings. That rule had also named a winner after a stall of everybody, if the awaited player had been lost a second earlier: 3 of 2,500 seeds with only stalls, partitions and resets.
+The third option gave such a party an `unconfirmed`, unverified winner. But if every proxy stalled the only 2 to 7 clients for over a minute, it named a slower player where there had been no winner:
+12 rulings in 2,500 seeds with only stalls, partitions and resets. It passed only after a regression case was left out and the simulation's checker was widened.
+A wrong winner is worse than none, and the host can close the question, so the first option stays.
 
-**Cost.** If every proxy stalls the only 2 to 7 clients for over a minute, a slower player can now be named, where there was no winner. That ruling is `unconfirmed`, its winner is never verified, and the faster player is a late winner.
-The regression case `time_limit_ruling_names_slower_winner` forbids that with two players, and is replaced by `LastClientsTest`. The simulation counts such an outage as link delay, under the same conditions: 12 rulings in those 2,500 seeds.
-
-**Still open.** Eight or more players who lose the network together, alone on their shard, get no winner. `KnownTimingIssuesTest` has that case.
+**Still open.** The last clients who are lost together get no winner; `KnownTimingIssuesTest` has three such cases. The first row's rule can also name a slower, unverified winner after a stall of everybody,
+if the awaited player was lost a second earlier: 3 of those 2,500 seeds.

@@ -34,8 +34,8 @@ These bugs were known in 0.5.0. "Impossible" means that another history gives th
 
 | Bug | Verdict |
 |---|---|
-| A shard's last clients are lost together | **Fixed** for up to 7 players: `LastClientsTest`, at [a cost](../bugs/players-alone-leave-no-winner.md#the-last-clients-lost-together). **Open** for more: `KnownTimingIssuesTest.questionHasAWinnerAfterEightPlayersLoseTheNetworkTogether` |
-| The only clients of the replicas' nodes vanish | **Fixed** for up to 7 players: `BlockedJoinTest.departureOfTheOnlyClientsOfTheReplicasLeavesAnUnverifiedWinner` |
+| A shard's last clients are lost together | **Open**: three expected failures in `KnownTimingIssuesTest`. A stall of every proxy sends the same bytes, so [a fix named slower winners](../bugs/players-alone-leave-no-winner.md#the-last-clients-lost-together), and was withdrawn |
+| The only clients of the replicas' nodes vanish | **Open**, for the same reason. It has no test of its own |
 | Repeated failovers reach the time limit | **Intended.** The service has itself kept the players out, so a ranking could be wrong: `LongWindowTest.repeatedFailoversEndAtTheLimit` |
 | A disqualified bot leaves no winner if the humans are over 1 s slower | **Impossible** in buzzer mode: until the disqualification, the bot is a fast human, and the others have passed. `KnownTimingIssuesTest.playerOverOneSecondSlowerThanABotMayAnswer` |
 

@@ -124,17 +124,6 @@ final class PathFaultRecorder {
                         && recorder.closedAt >= fromAt);
     }
 
-    /** Counts the players who were welcomed on a connection to the shard of {@code room} that was open from {@code fromAt} to {@code toAt}, or for a part of that time. */
-    static long countPlayers(RoomRecorder room, long fromAt, long toAt) {
-        return room.cluster.pathFaultRecorders.stream()
-                .filter(recorder -> recorder.client.player.room.shard == room.shard
-                        && recorder.client.welcomedAt <= toAt
-                        && recorder.closedAt >= fromAt)
-                .map(recorder -> recorder.client.player)
-                .distinct()
-                .count();
-    }
-
     private boolean wasSilent(long fromAt, long toAt) {
         return overdueAt <= Math.min(toAt, closedAt)
                 || silences.stream().anyMatch(silence -> silence.startAt() <= toAt && silence.endAt() >= fromAt);

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Detects the faults that can keep a shard's disconnected players from joining: alarms, blocked joins and outages. */
 public final class ShardMonitor {
 
+    /** An outage does not explain the loss of a player if a client has completed a round trip this much later. */
+    static final long SEPARATE_LOSS_MICROS = Timeouts.SLOW_LINK_MICROS;
+
     /** Includes the time in which the last primary could not commit. */
     private static final long MAX_ELECTION_MICROS = 10_000_000;
 
@@ -103,10 +106,10 @@ public final class ShardMonitor {
     private long massResetReturnAt = Long.MIN_VALUE;
 
     private boolean inOutage;
-    /** The players whom the last outage has cut off. */
-    private int outagePlayerCount;
     /** The last time at which {@link #inOutage} was true, unless the primary's node has delayed joins since. */
     long lastOutageAt = Long.MIN_VALUE;
+    /** The player whose {@link PlayerWait#lostAt} was set last. */
+    private @Nullable PlayerWait<?> latestLoss;
     /** When {@link #peerUnresponsiveAt} last began to advance. */
     private long peerUnresponsiveSince = Long.MIN_VALUE;
     /** When several players last owed a replica's node a reply. */
@@ -155,9 +158,16 @@ public final class ShardMonitor {
         }
     }
 
-    /** Returns whether clients are to be pinged, because a timeout is about to end. */
+    /** Returns whether clients are to be pinged, because a timeout is about to end, or to tell a player's loss from a later outage. */
     public boolean needsPings(long now) {
-        return confirmation.needsPings(now);
+        if (latestLoss == null || latestLoss.lostAt == Timeouts.NEVER) {
+            return confirmation.needsPings(now);
+        }
+        long separatedAt = latestLoss.lostAt + SEPARATE_LOSS_MICROS;
+        return confirmation.needsPings(now)
+                || (lastRoundTripAt <= separatedAt
+                        && now > separatedAt
+                        && now < separatedAt + Timeouts.SLOW_LINK_MICROS);
     }
 
     /** Returns whether players are present and have no connection, without any sign of an outage. */
@@ -225,12 +235,8 @@ public final class ShardMonitor {
         // no join.
         boolean localAlarm = local != null && local.getTrafficState().isAlarm();
         joinAlarmAt = localAlarm || (alarmAt == now && !replicaWorking) ? now : joinAlarmAt;
-        boolean replicasStalled = checkReplicas(replicaHasTraffic, now);
-        boolean allStalled = checkOutage(hasClientTraffic, nodeHasTraffic, now) && !nodeHasTraffic;
-        inOutage = (allStalled || replicasStalled) && acceptingJoins;
-        if (inOutage) {
-            outagePlayerCount = allStalled ? presentPlayerCount : disconnectedPlayers.size();
-        }
+        checkReplicas(replicaHasTraffic, now);
+        inOutage = checkOutage(hasClientTraffic, nodeHasTraffic, now) && !nodeHasTraffic && acceptingJoins;
         lastOutageAt = inOutage ? now : acceptingJoins ? lastOutageAt : Long.MIN_VALUE;
         checkJoins(node.peerUnresponsive(), now);
         massLoss.checkReturns(now);
@@ -257,6 +263,7 @@ public final class ShardMonitor {
         if (wait.lostAt == Timeouts.NEVER) {
             wait.lostAt = now;
             wait.closedInAlarm = false;
+            latestLoss = wait;
             wait.rejoined = false;
         }
     }
@@ -287,11 +294,6 @@ public final class ShardMonitor {
             return massLoss.wasReportedSince(wait.lostAt - MAX_ELECTION_MICROS);
         }
         return wait.cause == PlayerWait.Cause.LOST && wait.reset && protocolVersion == NodeProtocol.VERSION_5;
-    }
-
-    /** Returns whether the last outage has hit more players than one party, or a node has reported a mass loss that may include one lost at {@code time}. */
-    boolean hadMassLossSince(long time) {
-        return outagePlayerCount >= MassLossDetector.MIN_PLAYER_COUNT || massLoss.wasReportedSince(time);
     }
 
     void recordDetach(ConnectionState connection) {
@@ -420,19 +422,17 @@ public final class ShardMonitor {
         return trafficState == TrafficState.NORMAL || trafficState == TrafficState.PARTIAL;
     }
 
-    /** A welcome may name no other endpoint than the replicas, so their stall is an outage even if another node hears clients. Returns whether there is one. */
-    private boolean checkReplicas(boolean hasTraffic, long now) {
+    /** A welcome may name no other endpoint than the replicas, so their stall is an outage even if another node hears clients. */
+    private void checkReplicas(boolean hasTraffic, long now) {
         if (hasTraffic) {
             replicasStalledAt = Long.MIN_VALUE;
         } else if (replicaSilentAt > now - Timeouts.SLOW_LINK_MICROS
                 && lastLostPlayerAt > now - 2 * Timeouts.RECONNECT_ALLOWANCE_MICROS) {
             replicasStalledAt = now;
         }
-        boolean stalled = replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS && !disconnectedPlayers.isEmpty();
-        if (stalled) {
+        if (replicasStalledAt > now - Timeouts.WALL_TIME_LIMIT_MICROS && !disconnectedPlayers.isEmpty()) {
             clock.recordDisturbance(checkedAt, now);
         }
-        return stalled;
     }
 
     /** Returns whether there is one. */

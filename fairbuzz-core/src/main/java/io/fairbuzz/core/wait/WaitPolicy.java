@@ -101,11 +101,12 @@ public final class WaitPolicy {
         return wait.running && (monitor.massLoss.isMissing(wait) || monitor.isLostToAlarm(wait));
     }
 
-    /** Returns whether an outage has stopped the player's timeout, and has hit so few that their departure would explain it. */
+    /** Returns whether an outage began too late to explain the player's loss, so that they may have gone. */
     public boolean mayHaveDeparted(PlayerWait<?> wait) {
         return wait.cause != Cause.NODE_FAULT
                 && monitor.lastOutageAt > wait.lostAt
-                && !monitor.hadMassLossSince(wait.lostAt);
+                && monitor.clock.getElapsedMicros(wait.lostAt, monitor.lastOutageAt)
+                        > ShardMonitor.SEPARATE_LOSS_MICROS;
     }
 
     /** Adds a spectator's connection, for which no rule applies. */

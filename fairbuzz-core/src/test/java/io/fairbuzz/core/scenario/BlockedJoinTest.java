@@ -265,15 +265,6 @@ class BlockedJoinTest {
     }
 
     @Test
-    void departureOfTheOnlyClientsOfTheReplicasLeavesAnUnverifiedWinner() {
-        stallEveryReplica(64_000);
-
-        var summary = shard.getJudgedRuling(1).header().summary();
-        assertThat(summary.winner()).isEqualTo("other");
-        assertThat(summary.winnerVerified()).isFalse();
-    }
-
-    @Test
     void stallOfEveryReplicaStopsNoWaitOnceEveryPlayerHasAConnection() {
         stallEveryReplica(20_000);
         for (String playerId : List.of("fastest", "other", "neighbor")) {

@@ -87,9 +87,7 @@ class CloseCauseTest {
 
     @Test
     void proxyThatStaysDownUntilTheWallTimeLimitLeavesNoWinner() {
-        List<TestConnection> spectators = shard.joinSpectators(shard.gatewayA, 7);
         openQuestionAndAnswer();
-        spectators.forEach(spectator -> spectator.session.onGoingAway());
         fastest.session.onGoingAway();
         other.session.onGoingAway();
         shard.advanceMillis(64_000);

@@ -93,8 +93,6 @@ class IncompleteRulingTest {
         shard.advanceMillis(500);
         first.sendAnswer(300);
         second.sendAnswer(500);
-        // With the spectators, too many are lost for one party.
-        shard.joinSpectators(shard.gatewayA, 8).forEach(spectator -> spectator.session.onClosed(false));
         List.of(late, first, second).forEach(connection -> connection.session.onClosed(false));
         shard.advanceMillis(64_000);
         shard.restartFromSnapshot();

@@ -100,7 +100,31 @@ class KnownTimingIssuesTest {
         expectFailure(() -> assertThat(slower.ruling).isNull());
     }
 
-    /** The server observes the same as in the stall of every proxy, and too many are lost for one party. */
+    /** The server observes the same as after the crash of a proxy. */
+    @Test
+    void questionHasAWinnerAfterEveryClientOfTheShardExitsWithoutACloseFrame() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onClosed(false);
+        slower.session.onClosed(false);
+        shard.advanceMillis(64_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The server observes the same as after the stop of a proxy. */
+    @Test
+    void questionHasAWinnerAfterEveryPageOfTheShardClosesAtOnce() {
+        TestConnection slower = openQuestionWithSlowerAnswer();
+        player.session.onGoingAway();
+        slower.session.onGoingAway();
+        shard.advanceMillis(64_000);
+
+        String winnerId = shard.getJudgedRuling(1).outcome().getWinnerId();
+        expectFailure(() -> assertThat(winnerId).isEqualTo("slower"));
+    }
+
+    /** The server observes the same as in the stall of every proxy. */
     @Test
     void questionHasAWinnerAfterEightPlayersLoseTheNetworkTogether() {
         List<TestConnection> neighbors = IntStream.range(0, 6)

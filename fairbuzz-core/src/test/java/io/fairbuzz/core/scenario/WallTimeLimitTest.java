@@ -38,7 +38,8 @@ class WallTimeLimitTest {
 
     @Test
     void limitNamesNoWinner() {
-        loseEveryClient();
+        other.session.onClosed(false);
+        shard.advanceMillis(64_000);
 
         var ruling = shard.getJudgedRuling(1);
         assertThat(ruling.header().summary().closeReason()).isEqualTo(CloseEvidence.Reason.TIME_LIMIT);
@@ -48,7 +49,8 @@ class WallTimeLimitTest {
 
     @Test
     void rulingAtTheLimitHasThePublishedDigest() {
-        loseEveryClient();
+        other.session.onClosed(false);
+        shard.advanceMillis(64_000);
 
         var summary = shard.getJudgedRuling(1).header().summary();
         ByteBuffer input = putString(ByteBuffer.allocate(200), "fairbuzz-ruling-2");
@@ -58,13 +60,6 @@ class WallTimeLimitTest {
         var expected = Sha256.createDigest();
         expected.update(input.flip());
         assertThat(summary.digest()).isEqualTo(HexFormat.of().formatHex(expected.digest()));
-    }
-
-    /** With the spectators, too many are lost for one party. */
-    private void loseEveryClient() {
-        shard.joinSpectators(shard.gatewayA, 7).forEach(spectator -> spectator.session.onClosed(false));
-        other.session.onClosed(false);
-        shard.advanceMillis(64_000);
     }
 
     private static ByteBuffer putString(ByteBuffer buffer, String text) {
