@@ -21,8 +21,9 @@ to that address has reached it. While the connection still leads to the earlier 
 
 **Wrong first version.** Any outbound connection counted, and a node without a record accepted the first process that it met. A model tester gave the seeds the machines' own addresses and advertised a name:
 a restarted node dialed the former machine first, the successor exited, and with one lost disk 6 of 6 rulings were ruled again. A connection through a seed's address now only
-starts a second one to the advertised address. If nothing answers there for 15 s, the seed's process counts, because a cluster may be connected only through its seeds. That equals
-the takeover of a node that is down.
+starts a second one to the advertised address. If nothing answers there for 15 s, the seed's process counts, because a cluster may be connected only through its seeds.
+The tester then paused the successor for 35 s, and lost the rulings again. So that exception now needs an address at which no process is known to have answered, and such a process supersedes nobody.
+A restarted node whose name has stopped resolving therefore waits for it, even if a seed's address leads to it.
 
 **A node that loses its disk** learns the generations from its other peers' handshakes. What a peer states about its own node ID is ignored: at first only its current address was,
 and a model tester halted a healthy node with a duplicate that had once advertised that node's address.

@@ -119,6 +119,12 @@ final class Handshaker {
         }
     }
 
+    /** See {@link ProcessGenerations#exemptProcess}. */
+    boolean exemptProcess(PeerProcess peer) {
+        ProcessGenerations known = findGenerations(peer);
+        return known == null || known.exemptProcess(peer.key(), peer.generation());
+    }
+
     /** Returns null unless both ends have generations. */
     private @Nullable ProcessGenerations findGenerations(PeerProcess peer) {
         return peer.generation() == 0 ? null : generations;

@@ -41,6 +41,9 @@ public final class ProcessGenerations {
     /** This process and those with which the node has replicated, in the order of their acceptance. */
     private final SequencedMap<String, Long> acceptedGenerations = new LinkedHashMap<>();
 
+    /** The processes that were reached only through a seed's address. Never stored or passed on. */
+    private final Map<String, Long> exemptGenerations = new ConcurrentHashMap<>();
+
     private volatile Map<String, Long> acceptedSnapshot = Map.of();
     private volatile Map<String, Long> storedGenerations = Map.of();
 
@@ -109,7 +112,17 @@ public final class ProcessGenerations {
 
     /** Returns whether the process is one that no node is known to have reached at its address. */
     boolean needsConfirmation(String key, long generation) {
-        return generation > getHighestGeneration(key);
+        return generation > getHighestGeneration(key) && !isExempt(key, generation);
+    }
+
+    /** Lets a process count without a confirmation, and returns true, unless some process of {@code key} has ever been confirmed. */
+    boolean exemptProcess(String key, long generation) {
+        exemptGenerations.put(key, generation);
+        return isExempt(key, generation);
+    }
+
+    private boolean isExempt(String key, long generation) {
+        return getHighestGeneration(key) == 0 && exemptGenerations.getOrDefault(key, 0L) == generation;
     }
 
     /** A connection that this node has opened to the advertised address leads to the process, so a former machine's restarted service is never confirmed. */
@@ -123,6 +136,10 @@ public final class ProcessGenerations {
 
     /** Returns whether a replication message of the process counts, and then starts to store its generation. Does not block. */
     boolean admitReplication(String key, long generation) {
+        if (isExempt(key, generation)) {
+            hasReplicated = true;
+            return true;
+        }
         if (!hasReplicated || acceptedSnapshot.getOrDefault(key, 0L) != generation) {
             synchronized (this) {
                 if (!isSuperseded(key, generation) && !needsConfirmation(key, generation)) {
@@ -135,7 +152,7 @@ public final class ProcessGenerations {
     }
 
     boolean isStored(String key, long generation) {
-        return storedGenerations.getOrDefault(key, 0L) == generation;
+        return storedGenerations.getOrDefault(key, 0L) == generation || isExempt(key, generation);
     }
 
     long getHighestGeneration(String key) {

@@ -164,10 +164,13 @@ class SupersededProcessTest {
 
         TestProcess duplicate = startProcess("n2", "n2:2", "duplicate", 3_000);
         duplicate.resolvedAddresses.put("n1", peer.address);
-        TestGroup.waitUntil("n1 accepts the duplicate's connection", () -> duplicate.transport
-                .request("n1", MessageType.CONTROL, new byte[1], TIMEOUT)
-                .handle((_, failure) -> failure.getMessage().contains("no handler"))
-                .join());
+        TestGroup.waitUntil(
+                "n1 accepts the duplicate's connection",
+                () -> duplicate
+                        .transport
+                        .request("n1", MessageType.CONTROL, new byte[1], TIMEOUT)
+                        .handle((_, failure) -> failure.getMessage().contains("no handler"))
+                        .join());
 
         waitForReport(current, "n1");
         assertThat(current.fatalError).isNotDone();
@@ -249,7 +252,8 @@ class SupersededProcessTest {
         return startProcess(nodeId, nodeId + ":1", diskName, startSeconds);
     }
 
-    private TestProcess startProcess(String nodeId, String advertisedAddress, String diskName, long startSeconds) throws IOException {
+    private TestProcess startProcess(String nodeId, String advertisedAddress, String diskName, long startSeconds)
+            throws IOException {
         Map<String, InetSocketAddress> resolvedAddresses = new ConcurrentHashMap<>();
         CompletableFuture<String> fatalError = new CompletableFuture<>();
         Map<String, InetSocketAddress> seedAddresses = new ConcurrentHashMap<>();
