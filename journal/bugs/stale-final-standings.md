@@ -5,3 +5,6 @@
 - **Fix.** Such a connection gets the standings first, and so does one whose welcome was still queued at the close. If they are not available within 2 s, the connection ends with `stale_join`, so that the page names nobody.
 - **Test.** `StandingsTest.replayedConnectionGetsTheLastStandingsBeforeTheClose`.
 - **Cost.** A close waits for the commit of the joins that preceded it.
+
+**A second way.** Another model tester silenced both connections of a page. The promotion of the dead standby kept the state `connected` until a new attempt was refused with `room_closed`.
+The SDK now reports `reconnecting` before such a close. Tests: `player-results.spec.js` ("silent at the close") and `standby-phases.test.js`.

@@ -430,6 +430,10 @@ export class ConnectionPool {
     const isRemoval = REMOVAL_REASONS.includes(reason);
     const isTokenRenewed = connection.token !== undefined && connection.token !== this.#listener.createJoin().token;
     if (isRefused && (isRemoval || !isTokenRenewed)) {
+      // A page takes its results as final if it was `connected` at the close, which only a confirmed main connection proves.
+      if (reason === 'room_closed' && connection.isAwaitingWelcome && this.state === 'connected') {
+        this.#setState('reconnecting');
+      }
       this.closeReason = reason;
       this.stop(isRemoval ? 'removed' : 'unauthorized');
     }

@@ -294,6 +294,34 @@ test('an unread win stays listed after the room closes', async ({ room, page }) 
   await expect(page.locator('#corrections')).toBeVisible();
 });
 
+test('a page whose connections are silent at the close names no winner of the quiz', async ({ room, page }) => {
+  await page.addInitScript(() => {
+    globalThis.WebSocket = class extends WebSocket {
+      /** @param {string | URL} url */
+      constructor(url) {
+        super(url);
+        const dropEvent = (/** @type {Event} */ event) => isSilent && event.stopImmediatePropagation();
+        let isSilent = false;
+        addEventListener('silence', () => (isSilent = true));
+        for (const type of ['message', 'close']) this.addEventListener(type, dropEvent);
+      }
+    };
+  });
+  const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
+  await player.waitForStandby();
+  await room.openQuestion({ points: { win: 1 } });
+  await player.waitForReactionTime(1, 0);
+  await player.buzzer.click();
+  await expect(player.standings).toContainText('1 point');
+
+  await page.evaluate(() => dispatchEvent(new Event('silence')));
+  await room.callApi('PUT', 'questions/1/disqualifications/ada', { reason: 'test' });
+  await room.callApi('POST', 'close');
+
+  await expect(player.outcome).toContainText('Quiz over', { timeout: 60_000 });
+  await expect(player.standings).toBeHidden();
+});
+
 test('a page that reconnects to a closed room lists no win', async ({ room, page }) => {
   const player = await (await PlayerPage.create(page)).joinRoom(await room.createJoinUrl('ada'));
   await room.openQuestion();

@@ -100,6 +100,20 @@ for (const phase of PHASES) {
   }
 }
 
+for (const [closedName, phase, expectedStates] of /** @type {const} */ ([
+  ['attempt', 'promoting', ['connected', 'reconnecting', 'removed']],
+  ['standby', 'promoting', ['connected', 'reconnecting', 'removed']],
+  ['standby', 'promoted', ['connected', 'removed']],
+])) {
+  test(`room_closed on the ${closedName} gives states=${expectedStates}, phase=${phase}`, (context) => {
+    const { browser, events, standby } = enterPhase(context, phase);
+    browser.advanceTime(1000);
+    assert.deepEqual(events.state, ['connected']);
+    (closedName === 'standby' ? standby : browser.sockets[2]).closeFromServer(4001, 'room_closed');
+    assert.deepEqual(events.state, expectedStates);
+  });
+}
+
 test('a stalled connection is closed, and a new standby dialed, although questions follow without a pause', (context) => {
   const { browser, socket, standby } = enterPhase(context, 'promoted');
   for (const question of [1, 2]) {
