@@ -32,3 +32,7 @@ Those four had taken 115 s, so most of the difference is the load. `QuizFaultsIT
 It failed again, with 3 of 300 answers marked `reconnected`. They came from three of the first ten players to join, and one's new connection got the prompt 56 ms after the opening.
 The test opened its question once the status showed 300 remote players. That report lags, so the first moves could already have begun, and the manual allows `reconnected` for those.
 Now 255 players join first, which is too few for any move, and the other 45 join during the question. The test also requires that all 300 are still remote 10 s later.
+
+It then failed on a machine with a load of 140, with 24 players moved before the first question and 3 moves in flight. By our reading, a slow handshake made a client dial its only endpoint again,
+and one surplus connection lifted the 255 to the balancer's threshold. Now 200 join first, and each dials once. Under injected stalls, the placement of rooms also failed once in six runs.
+It falls back to the node's own choice after 1 s, so the test now allows three attempts, each with 15 small rooms instead of 6.

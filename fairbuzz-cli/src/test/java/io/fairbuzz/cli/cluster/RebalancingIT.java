@@ -24,11 +24,18 @@ import org.junit.jupiter.api.Test;
 class RebalancingIT extends ClusterFixture {
     private static final int PLAYER_COUNT = 300;
 
-    /** One too few for any move. The others join during the first question, so that no move can overlap its opening. */
-    private static final int EARLY_PLAYER_COUNT = 255;
+    /** Too few for any move, even with some surplus connections. The others join during the first question, so that no move can overlap its opening. */
+    private static final int EARLY_PLAYER_COUNT = 200;
 
     /** Longer than the control leader takes to order moves, so that they are due during the first question. */
     private static final long MOVE_DELAY_MILLIS = 10_000;
+
+    private static final int MAX_PLACEMENT_ATTEMPT_COUNT = 3;
+
+    /** Random placement avoids one of three nodes in any of the attempts once in 150 runs. */
+    private static final int SMALL_ROOM_COUNT = 15;
+
+    private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
 
     private final CompletableFuture<Void> firstAnswersDue = new CompletableFuture<>();
 
@@ -38,16 +45,7 @@ class RebalancingIT extends ClusterFixture {
         waitUntilHealthy(3);
         try (HostClient host = new HostClient(getClientOptions());
                 PlayerClient players = new PlayerClient()) {
-            String roomId = host.createRoom(RoomRequest.of(RoomSettings.DEFAULT).withExpectedPlayers(PLAYER_COUNT))
-                    .join();
-            String primary = host.getRoom(roomId).join().primary();
-            assertThat(Stream.generate(() -> host.createRoom(RoomSettings.DEFAULT)
-                                    .thenCompose(host::getRoom)
-                                    .join()
-                                    .primary())
-                            .limit(6))
-                    .doesNotContain(primary);
-
+            String roomId = createRoomThatOthersAvoid(host);
             List<String> playerIds = IntStream.range(0, PLAYER_COUNT)
                     .mapToObj(index -> "p" + index)
                     .toList();
@@ -68,9 +66,31 @@ class RebalancingIT extends ClusterFixture {
         }
     }
 
+    /** A node places a room by itself unless the control leader replies within 1 s, so a stall can spoil an attempt. */
+    private static String createRoomThatOthersAvoid(HostClient host) throws InterruptedException {
+        for (int attempt = 1; attempt <= MAX_PLACEMENT_ATTEMPT_COUNT; attempt++) {
+            String roomId = host.createRoom(
+                            RoomRequest.of(RoomSettings.DEFAULT).withExpectedPlayers(attempt * PLAYER_COUNT))
+                    .join();
+            String primary = host.getRoom(roomId).join().primary();
+            if (Stream.generate(() -> host.createRoom(RoomSettings.DEFAULT)
+                            .thenCompose(host::getRoom)
+                            .join()
+                            .primary())
+                    .limit(SMALL_ROOM_COUNT)
+                    .noneMatch(primary::equals)) {
+                return roomId;
+            }
+            Thread.sleep(HEARTBEAT_INTERVAL_MILLIS);
+        }
+        throw new AssertionError(
+                "small rooms shared the large room's primary in " + MAX_PLACEMENT_ATTEMPT_COUNT + " attempts");
+    }
+
     private void joinRemotely(PlayerClient players, List<PlayerGrant> grants) {
         for (PlayerGrant grant : grants) {
-            players.joinRoom(grant.token(), grant.endpoints().subList(1, 2), createListener(players));
+            // A rejoin would dial its only endpoint again every 300 ms, and each surplus connection counts as a player.
+            players.joinRoomFirstTime(grant.token(), grant.endpoints().subList(1, 2), createListener(players));
         }
     }
 
