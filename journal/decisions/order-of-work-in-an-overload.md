@@ -10,7 +10,7 @@ A node should shed work in this order, last first: answers and rulings, seated p
 ## Method
 
 Six TLS nodes in three zones share some cores of one busy 32-core machine, and play `cuvette_62k`, scaled, with a round every 20 s. Two nodes are killed 300 ms into round 3, and start 30 s later.
-Every node's metrics and threads were sampled every 2 to 4 s. **Each row is one run.** The generator's p99 lag was 35 to 55 ms unless stated, so only seconds are meaningful.
+Every node's metrics and threads were sampled every 2 to 4 s. **Each row is one run.** The generator's p99 lag was 30 to 55 ms in the runs where we noted it, unless the row states more, so only seconds are meaningful.
 No run had a violation or a wrong winner.
 
 ## What was wrong in commit 4c9a8ba2
@@ -36,7 +36,49 @@ No run had a violation or a wrong winner.
 
 ## Measurements
 
-RESULTS
+p99 ruling wait of each round, in seconds. "Before" is commit 4c9a8ba2. The later runs also contain changes to the waiting rules.
+
+| Load | Version | Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|---|
+| 30,000 players on 4 cores | Before | 101 | 2.7 | 2.7 | 15.4 | **11.4** | 2.5 | 3.2 |
+| | Changes 1 to 4 | 101 | 2.6 | 3.3 | 11.0 | 3.3 | 2.7 | 3.1 |
+| | 1 to 5 | 211 | 2.9 | 3.0 | 10.9 | 3.8 | 2.8 | 3.1 |
+| | All, on contended cores: generator lag 311 ms | 212 | 3.7 | 3.0 | 20.8 | 11.4 | 3.3 | 3.4 |
+| | All; generator lag 147 ms | 213 | 2.9 | 3.0 | 11.0 | 3.7 | 2.8 | 3.1 |
+| | All, on contended cores: generator lag 337 ms | 214 | 2.9 | 3.3 | 17.3 | 3.6 | 2.9 | 3.1 |
+| 45,000 on 3 cores | Before | 102 | 3.1 | 2.5 | 15.2 | 11.7 | 15.1 | 11.4 |
+| | 1 to 4, and the pause of 5 | 102 | 3.4 | 3.3 | 17.4 | 11.5 | 12.7 | 3.1 |
+| | 1 to 5 | 211 | 3.4 | 3.6 | 15.2 | 11.4 | 11.6 | 11.9 |
+| | All, on contended cores: generator lag 349 ms | 212 | 8.8 | 4.2 | 25.8 | 11.5 | 12.6 | 12.0 |
+| | All | 213 | 3.4 | 3.4 | 16.0 | 11.4 | 14.7 | 3.4 |
+| 20,000 on 1 core | Before | 103 | 29.5 | 26.3 | 25.4 | 13.9 | 17.5 | 46.9 |
+| | 1 to 4 | 103 | 9.0 | 7.4 | 34.3 | 26.9 | 11.1 | 47.5 |
+| 24,000 on 3 cores; the zone freezes for 30 s | Before | 104 | 2.7 | 2.6 | 11.1 | **17.6** | 43.3 | 2.6 |
+| | All | 104 | 3.7 | 3.2 | 11.1 | 3.4 | 42.9 | 2.8 |
+| | All, and a later fix for connections that died in a pause | 104 | 3.4 | 2.9 | 13.1 | 3.5 | 42.6 | 2.9 |
+| 30,000 on 4 cores; all nodes restart | 1 to 4, and the pause of 5; generator lag 190 ms | 105 | 2.6 | 2.7 | 57.3 | 18.4 | 13.1 | 11.3 |
+| | All; generator lag 85 ms | 105 | 2.8 | 2.9 | 45.5 | 15.8 | 11.3 | 3.0 |
+
+None of these had a ruling at the time limit. Two more runs shared their generators' cores, lagged by 0.9 and 2.5 s, and are invalid. The second had 5 such rulings, and the first waited 33 s in round 5.
+
+The changes were not all measured one by one, but each has a count of its own:
+
+| Change | Count | Before | After |
+|---|---|---|---|
+| 1 and 2 | Time until 99% of 30,000 players have a standby again | 32 s | 14 to 18 s |
+| 1 | The same after a freeze | 55 s | 18 s |
+| 2 | Standbys that full nodes refused in the 40 s after the kill | 16,000 | 7,500 to 13,400 |
+| 3 and 4 | Time until 20,000 players have joined one saturated core | 56 s | 36 s |
+| 5 | Moves in the 20 s after the kill | 1,650 | 0 |
+| 6 | Hedges among 1,500 players behind a queue of 2 s, in virtual time | 1,056 | 127 |
+
+## What the remaining waits are
+
+- **The fault's round cannot meet a limit of 10 s.** One player in 1,000 vanishes in each round, and two thirds of those lose a connection with the zone. They are awaited for 10.2 or 11.2 s, and their rooms hold 7% of the players.
+- **The 11 s with 45,000 players** are players without a standby: four nodes with 20,000 descriptors each cannot hold 90,000 connections.
+- **The 43 s after a freeze** follow the thaw. A few connections of players who have long gone remain on the resumed node, and their timeouts look like a fault.
+- **On one core,** the changes helped the joins and the first rounds, but not the fault's round. Each of the 12 event loops has a twentieth of a core there, and a cold node that takes a shard back stalls it.
+- `/metrics` replied within 3 s on kept-alive connections in the zone kills in which we checked it, also on one core. After a restart of all nodes it took up to 7.7 s.
 
 ## Not changed
 

@@ -36,5 +36,7 @@ A single lost standby is replaced up to 4 s later, at the next ping.
 
 ## What remains
 
+[Later changes](order-of-work-in-an-overload.md#changes) let a permit name the node, replace the client's delay, and follow the dials' outcomes.
+
 On separate machines, the generators no longer ran out of file descriptors, and a run with a killed zone and 125,000 players finished. Its machines still stayed
 saturated for over 40 s. The rate now [falls after an overload](reconnect-storms.md#design). Permits do not limit the dials of main connections, nor those that follow a `move`.
