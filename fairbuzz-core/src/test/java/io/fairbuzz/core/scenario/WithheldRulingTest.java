@@ -358,6 +358,22 @@ class WithheldRulingTest {
     }
 
     @Test
+    void retentionDeletesAnUnreleasedRulingWithoutPublishingIt() {
+        String roomId = "expiring";
+        shard.submitRequest(new HostRequest.CreateRoom(roomId, new RoomSettings(1, 2), new RoomMetadata(null, 10)));
+        shard.advanceMillis(100);
+        shard.submitRequest(
+                new HostRequest.OpenQuestion(roomId, 1, settings.withWithholding(Withholding.UNTIL_RELEASE)));
+        shard.advanceMillis(1000);
+        assertThat(listWithheld()).containsExactly(new QuestionId(roomId, 1));
+
+        shard.advanceMillis(120_000);
+
+        assertThat(listWithheld()).isEmpty();
+        assertThat(listFeedTypes()).containsExactly(FeedItem.Type.ROOM_CLOSED, FeedItem.Type.ROOM_DELETED);
+    }
+
+    @Test
     void participantReconnectsWithAnExpiredTokenUntilTheRelease() {
         long expiresAt = shard.now + 2_000_000;
         playQuestion(WINDOW_MILLIS);
