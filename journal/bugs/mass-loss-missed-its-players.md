@@ -12,6 +12,8 @@
 
 All five are one mistake: membership followed from how and when the primary heard of a close. It now follows from the node and the time of any lost connection.
 
+The retained stream at first kept reporting its node's alarms, which marked answers of a healthy shard as disturbed (seed 9701649). The primary now ignores its status.
+
 **Tests.** The four `massLossCovers` tests of `PresumedFaultTest`.
 
 **Cost.** A player who vanishes just as their standby's node has a mass loss, or who is reset up to 2.5 s before one, is awaited with its players. If their shard has no other, that takes 44 s, which a tester saw with a crash 2 s before a harmless reset. The same margin saved the fastest player in two of that tester's runs, so it stays. An emptied stream sends six more heartbeats.

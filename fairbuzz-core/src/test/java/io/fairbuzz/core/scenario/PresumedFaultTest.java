@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fairbuzz.core.host.HostRequest;
 import io.fairbuzz.core.model.CloseEvidence.Reason;
+import io.fairbuzz.core.model.Disturbance;
 import io.fairbuzz.core.model.RoomSettings;
 import io.fairbuzz.core.model.RulingSummary;
+import io.fairbuzz.core.timing.ConnectionClock;
+import io.fairbuzz.core.timing.GatewayClock;
 import io.fairbuzz.core.timing.RemoteReading;
+import io.fairbuzz.core.timing.ServiceClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -469,6 +473,32 @@ class PresumedFaultTest {
         assertThat(vanished).allMatch(connection -> connection.frames.contains("close IDLE_TIMEOUT"));
         assertThat(shard.gatewayA.silenceMonitor.getAlarmMicros()).isZero();
         assertThat(shard.gatewayA.silenceMonitor.getMassLossAt()).isEqualTo(RemoteReading.NONE);
+    }
+
+    /** The stream of the first gateway outlasts its last session, while two players of another shard raise an alarm there. */
+    @Test
+    void alarmOfANodeWithoutAConnectionDisturbsNoAnswer() {
+        shard.advanceMillis(5000);
+        missing.session.onClosed(true);
+        shard.advanceMillis(2000);
+        shard.gatewayA.silenceMonitor.addConnections(2);
+        var clock = new GatewayClock(new ServiceClock(() -> shard.now, 1_000_000), shard.gatewayA.silenceMonitor);
+        clock.recordDrain(shard.now);
+        for (String playerId : List.of("first", "second")) {
+            var connection = new ConnectionClock(clock, "another-room", playerId, shard.now);
+            connection.recordProbe(shard.now - 500_000, 0);
+            connection.checkSilence();
+        }
+        shard.advanceMillis(1500);
+        shard.openQuestion(1, 5000);
+        shard.advanceMillis(1500);
+        other.sendAnswer(1500);
+        shard.advanceMillis(100);
+
+        assertThat(shard.gatewayA.silenceMonitor.getTrafficState().isAlarm()).isTrue();
+        assertThat(Disturbance.SHARD_DISTURBED.isIn(
+                        shard.getAnswer(1, "other").judged().disturbanceMask()))
+                .isFalse();
     }
 
     @Test

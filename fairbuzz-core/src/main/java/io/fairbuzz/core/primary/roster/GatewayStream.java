@@ -28,6 +28,8 @@ public final class GatewayStream {
     public boolean lost;
     /** The last time at which the stream was stalled or lost, or its gateway delayed joins or prompts. */
     public long faultAt = Long.MIN_VALUE;
+    /** The last time at which the stream had a connection, or a message about one. */
+    public long usedAt = Long.MIN_VALUE;
     /** The last time at which the gateway reported an alarm. */
     long alarmAt = Long.MIN_VALUE;
 
