@@ -36,7 +36,7 @@ class QueueDelayTest {
     }
 
     @Test
-    void queueOfTwoSecondsHedgesOnlyTheSilentPlayer() {
+    void queueOfTwoSecondsHedgesFewPlayers() {
         for (int index = 0; index < PLAYER_COUNT; index++) {
             mains.get(index).pongDelayMillis = 2_000L * index / PLAYER_COUNT;
         }
