@@ -27,4 +27,5 @@ Both were found by a model tester on real processes, after [the first fix](two-p
 - **Fix.** The node first writes the file `taken-over`, and refuses to start while that exists. Marking its replicas as wiped was rejected: it would take the ID, and the successor with the only copy would then exit.
 - **Cost.** Using that directory again takes the operator's deletion of the file.
 - **Limit.** A former machine with its own address that never learns of the takeover, or one to which the name leads again, still passes for the node with an old disk once the successor is down. One other lost disk can then lose rulings, as with any two bad disks of three.
+- **Left to try.** The map could record the version at which each ID last moved, and refuse a process whose stored map is older. `MapPlannerTest.formerMachineDoesNotTakeItsIdBack*` is expected to fail.
 - **Test.** `ClusterIdentityTest`, `NodeIdTakeoverIT`.

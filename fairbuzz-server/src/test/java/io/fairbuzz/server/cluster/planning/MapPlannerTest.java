@@ -316,6 +316,31 @@ class MapPlannerTest {
         assertThat(cluster.getStatus().risks()).isEmpty();
     }
 
+    /** Expected to fail: the map does not record that the ID has moved to another disk since that machine's stored map. */
+    @Test
+    void formerMachineDoesNotTakeItsIdBackWhileItsSuccessorIsDown() {
+        PlannerFixture cluster = PlannerFixture.formCluster(3);
+        Member former = cluster.runningNodes.get("n2");
+        Member successor = new Member("n2", "http://other", new HostPort("other", 1), "other", "z0", true, false);
+        replaceProcess(cluster, successor);
+        assertThat(cluster.map.findMember("n2").peerAddress()).isEqualTo(successor.peerAddress());
+
+        replaceProcess(cluster, former);
+
+        assertThatThrownBy(
+                        () -> assertThat(cluster.map.findMember("n2").peerAddress())
+                                .isEqualTo(successor.peerAddress()),
+                        "the known issue is fixed; call the assertion directly")
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private static void replaceProcess(PlannerFixture cluster, Member member) {
+        cluster.runningNodes.remove(member.nodeId());
+        cluster.runSeconds(12);
+        cluster.runningNodes.put(member.nodeId(), member);
+        cluster.runSeconds(2);
+    }
+
     @Test
     void lostMemberPreventsTheVersionRaiseUntilItIsDrained() {
         PlannerFixture cluster = PlannerFixture.formCluster(4);
