@@ -25,12 +25,18 @@ starts a second one to the advertised address. If nothing answers there for 15 s
 The tester then paused the successor for 35 s, and lost the rulings again. So that exception now needs an address at which no process is known to have answered, and such a process supersedes nobody.
 A restarted node whose name has stopped resolving therefore waits for it, even if a seed's address leads to it.
 
+**A peer that cannot dial the restarted node** at first refused it for ever, so a wiped replica of five behind a one-way stall never recovered; a regression case showed that in CI.
+The node that confirms a process now tells it so, and the process relays that to any peer that refuses it. That is no more than the handshakes already state about third nodes.
+The confirmation names the generation, so a process that raises its generation loses it.
+
 **A node that loses its disk** learns the generations from its other peers' handshakes. What a peer states about its own node ID is ignored: at first only its current address was,
 and a model tester halted a healthy node with a duplicate that had once advertised that node's address.
 
 **Different addresses** have separate generations, because the map orders those. Otherwise a node that is cut off with a former machine could later evict the registered process.
 
 **Cost.** One synced write at each start, and one on each peer, which delays the first report by a round. After a machine's crash, a peer needs up to 3 s to give up its connection to the predecessor.
-A node that cannot dial a restarted peer no longer replicates with it. Each replication message costs a few more hash lookups.
+A restarted node replicates only once some peer can dial it. Each replication message costs a few more hash lookups.
 
 **Limit.** A node with an empty disk whose own lookup of the name leads to a superseded process, and that gets its report before its first handshake with any other peer, can count that report in its first round.
+
+**Test.** `SupersededProcessTest.peerThatCannotDialAProcessReportsOnceAnotherHasReachedIt` covers the relayed confirmation.

@@ -111,12 +111,27 @@ final class Handshaker {
         return known != null && known.needsConfirmation(peer.key(), peer.generation());
     }
 
-    /** See {@link ProcessGenerations#confirmProcess}. */
-    void confirmProcess(PeerProcess peer) {
+    /** See {@link ProcessGenerations#confirmProcess}. Returns false unless both ends have generations. */
+    boolean confirmProcess(PeerProcess peer) {
         ProcessGenerations known = findGenerations(peer);
         if (known != null) {
             known.confirmProcess(peer.key(), peer.generation());
         }
+        return known != null;
+    }
+
+    /** Records that {@code peer} has reached this process's {@code generation} at its advertised address. */
+    void recordLocalConfirmation(PeerProcess peer, long generation) {
+        ProcessGenerations known = findGenerations(peer);
+        if (known != null) {
+            known.recordLocalConfirmation(generation);
+        }
+    }
+
+    /** Returns this process's confirmed generation, or 0 if it has none or {@code peer} knows no generations. */
+    long findConfirmedGeneration(PeerProcess peer) {
+        ProcessGenerations known = findGenerations(peer);
+        return known == null ? 0 : known.getConfirmedGeneration();
     }
 
     /** See {@link ProcessGenerations#exemptProcess}. */

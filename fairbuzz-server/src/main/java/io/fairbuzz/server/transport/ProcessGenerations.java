@@ -50,6 +50,9 @@ public final class ProcessGenerations {
     /** Until then, this process has promised nothing, and may still raise its generation. */
     private volatile boolean hasReplicated;
 
+    /** The highest generation of this process that a peer has confirmed, or 0. */
+    private volatile long confirmedGeneration;
+
     /**
      * Loads the file, and stores this process's generation.
      *
@@ -80,6 +83,14 @@ public final class ProcessGenerations {
 
     long getLocalGeneration() {
         return getHighestGeneration(localKey);
+    }
+
+    synchronized void recordLocalConfirmation(long generation) {
+        confirmedGeneration = Math.max(confirmedGeneration, generation);
+    }
+
+    long getConfirmedGeneration() {
+        return confirmedGeneration;
     }
 
     Map<String, Long> getAcceptedGenerations() {
@@ -125,7 +136,7 @@ public final class ProcessGenerations {
         return getHighestGeneration(key) == 0 && exemptGenerations.getOrDefault(key, 0L) == generation;
     }
 
-    /** A connection that this node has opened to the advertised address leads to the process, so a former machine's restarted service is never confirmed. */
+    /** A connection that some node has opened to the advertised address leads to the process, so a former machine's restarted service is never confirmed. */
     synchronized void confirmProcess(String key, long generation) {
         if (acceptedGenerations.containsKey(key)) {
             acceptProcess(key, generation);

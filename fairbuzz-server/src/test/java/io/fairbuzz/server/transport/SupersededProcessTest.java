@@ -177,6 +177,20 @@ class SupersededProcessTest {
     }
 
     @Test
+    void peerThatCannotDialAProcessReportsOnceAnotherHasReachedIt() throws IOException {
+        TestProcess requester = startProcess("n2", "n2", 1_000);
+        TestProcess oneWayPeer = startProcess("n3", "n3", 1_000);
+        requester.resolvedAddresses.put("n3", oneWayPeer.address);
+        assertThat(isAnswered(requester, "n3", MessageType.RAFT)).isFalse();
+        assertThat(isAnswered(requester, "n3", MessageType.RAFT)).isFalse();
+
+        connectProcesses(startProcess("n1", "n1", 1_000), requester);
+        waitForReport(requester, "n1");
+
+        waitForReport(requester, "n3");
+    }
+
+    @Test
     void reportWaitsUntilTheGenerationIsStored() throws IOException {
         Queue<Runnable> writes = new ConcurrentLinkedQueue<>();
         writeExecutor = writes::add;
