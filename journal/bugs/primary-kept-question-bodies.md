@@ -7,3 +7,4 @@
   A node's caches share 1/16 of its heap. An evicted withheld ruling is released from the archive, as after a failover.
 - **Tests:** `PrimaryHeapTest` and `DeliveryCacheTest`. The core's 1,155 tests also ran once with a limit of 0. One then saw an `outcome` frame twice; the others passed.
 - **Cost:** Store reads after an eviction.
+- **Rerun:** The tester's case passes. Another tester's 1,500 rooms survived a failover on heaps of 128 MiB.

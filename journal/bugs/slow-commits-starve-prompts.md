@@ -8,3 +8,4 @@
 - **Rejected, by reasoning:** Subtracting the recent minimum reply time fails, because a reply that needs no commit keeps that minimum low. A fixed cap of 1 s ends the backpressure just when the backlog is longest.
 - **Test:** `ReplyBacklogTest`.
 - **Cost:** Under a lasting backlog, prompts get 250 ms in each reply time, where they got none.
+- **Rerun:** The tester's case passes, with a prompt delay of 1.8 s.

@@ -35,4 +35,4 @@ Now 255 players join first, which is too few for any move, and the other 45 join
 
 It then failed on a machine with a load of 140, with 24 players moved before the first question and 3 moves in flight. By our reading, a slow handshake made a client dial its only endpoint again,
 and one surplus connection lifted the 255 to the balancer's threshold. Now 200 join first, and each dials once. Under injected stalls, the placement of rooms also failed once in six runs.
-It falls back to the node's own choice after 1 s, so the test now allows three attempts, each with 15 small rooms instead of 6.
+A node makes its own choice if the control leader has not replied in 1 s. Three attempts would hide that, but are a retry, so this check is unchanged and can still fail under a stall of 1 s.

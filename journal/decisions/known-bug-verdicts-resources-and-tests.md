@@ -7,7 +7,7 @@
 | Erasures stall a store's writes | Open, not attempted | Expected failure: `RocksStoreTest.writesDoNotWaitForASlowFlush` |
 | Reading 4,000 rulings takes 3 s | Open. It is a speed limit, so it has no test | |
 | A touch that stops a scroll can submit a choice | [Fixed](../bugs/touch-that-stops-scroll.md) | `web/test/browser/touch.spec.js` |
-| `HostClientTest` and `RebalancingIT` fail now and then | [Both tests were wrong](../bugs/tests-on-a-busy-machine.md), and are corrected | |
+| `HostClientTest` and `RebalancingIT` fail now and then | [Both tests were wrong](../bugs/tests-on-a-busy-machine.md), and are corrected. The second can still fail if a node stalls for 1 s | |
 | `StoppedUpgradeIT` hung once | [Traced](../bugs/races-in-fault-tests.md) to a leave that 0.1.0 loses. The test now repeats the leave | |
 | A starved node still leads after 80 s | [One cause is fixed](../bugs/slow-node-quota-blocks-relief.md). That it was this run's is not proven | `LoadBalancingTest` |
 | `StorageScaleIT` and `OverloadIT` can fail beside other load | [Handled](../bugs/tests-beside-other-load.md) for CI, where `OverloadIT` runs alone. A product fault is still not excluded for it | |

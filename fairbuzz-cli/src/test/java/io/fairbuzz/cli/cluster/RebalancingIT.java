@@ -30,13 +30,6 @@ class RebalancingIT extends ClusterFixture {
     /** Longer than the control leader takes to order moves, so that they are due during the first question. */
     private static final long MOVE_DELAY_MILLIS = 10_000;
 
-    private static final int MAX_PLACEMENT_ATTEMPT_COUNT = 3;
-
-    /** Random placement avoids one of three nodes in any of the attempts once in 150 runs. */
-    private static final int SMALL_ROOM_COUNT = 15;
-
-    private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
-
     private final CompletableFuture<Void> firstAnswersDue = new CompletableFuture<>();
 
     @Test
@@ -45,7 +38,16 @@ class RebalancingIT extends ClusterFixture {
         waitUntilHealthy(3);
         try (HostClient host = new HostClient(getClientOptions());
                 PlayerClient players = new PlayerClient()) {
-            String roomId = createRoomThatOthersAvoid(host);
+            String roomId = host.createRoom(RoomRequest.of(RoomSettings.DEFAULT).withExpectedPlayers(PLAYER_COUNT))
+                    .join();
+            String primary = host.getRoom(roomId).join().primary();
+            assertThat(Stream.generate(() -> host.createRoom(RoomSettings.DEFAULT)
+                                    .thenCompose(host::getRoom)
+                                    .join()
+                                    .primary())
+                            .limit(6))
+                    .doesNotContain(primary);
+
             List<String> playerIds = IntStream.range(0, PLAYER_COUNT)
                     .mapToObj(index -> "p" + index)
                     .toList();
@@ -64,27 +66,6 @@ class RebalancingIT extends ClusterFixture {
             openQuestion(host, roomId, 2);
             assertUndisturbedRuling(host, roomId, 2, PLAYER_COUNT);
         }
-    }
-
-    /** A node places a room by itself unless the control leader replies within 1 s, so a stall can spoil an attempt. */
-    private static String createRoomThatOthersAvoid(HostClient host) throws InterruptedException {
-        for (int attempt = 1; attempt <= MAX_PLACEMENT_ATTEMPT_COUNT; attempt++) {
-            String roomId = host.createRoom(
-                            RoomRequest.of(RoomSettings.DEFAULT).withExpectedPlayers(attempt * PLAYER_COUNT))
-                    .join();
-            String primary = host.getRoom(roomId).join().primary();
-            if (Stream.generate(() -> host.createRoom(RoomSettings.DEFAULT)
-                            .thenCompose(host::getRoom)
-                            .join()
-                            .primary())
-                    .limit(SMALL_ROOM_COUNT)
-                    .noneMatch(primary::equals)) {
-                return roomId;
-            }
-            Thread.sleep(HEARTBEAT_INTERVAL_MILLIS);
-        }
-        throw new AssertionError(
-                "small rooms shared the large room's primary in " + MAX_PLACEMENT_ATTEMPT_COUNT + " attempts");
     }
 
     private void joinRemotely(PlayerClient players, List<PlayerGrant> grants) {
