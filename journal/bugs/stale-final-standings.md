@@ -8,3 +8,5 @@
 
 **A second way.** Another model tester silenced both connections of a page. The promotion of the dead standby kept the state `connected` until a new attempt was refused with `room_closed`.
 The SDK now reports `reconnecting` before such a close. Tests: `player-results.spec.js` ("silent at the close") and `standby-phases.test.js`.
+
+**A third way.** The same tester also deleted the room during the pause. A connection that is replayed into a deleted room now ends with `stale_join`. Test: `StandingsTest.replayedConnectionOfADeletedRoomDoesNotTakeItsStandingsAsFinal`.

@@ -140,6 +140,23 @@ class StandingsTest {
         assertThat(quiz.players.get("ben").frames).endsWith("standings 1/158", "close ROOM_CLOSED");
     }
 
+    @Test
+    void replayedConnectionOfADeletedRoomDoesNotTakeItsStandingsAsFinal() {
+        var quiz = new QuizFixture(Kind.ROOM, "ana", "ben");
+        quiz.playQuestion(quiz.createSettings(Grading.EXACT, "a"), "a", "a");
+        quiz.shard.gatewayA.paused = true;
+        quiz.shard.advanceMillis(6_000);
+        quiz.disqualifyPlayer(1, "ana");
+        quiz.show.submitRequest(new HostRequest.DeleteRoom(quiz.id));
+        quiz.shard.gatewayA.paused = false;
+        quiz.shard.advanceMillis(1_300);
+        var rejoined = quiz.show.joinPlayer(quiz.id, "ben");
+        quiz.shard.advanceMillis(200);
+
+        assertThat(quiz.players.get("ben").frames).endsWith("close STALE_JOIN");
+        assertThat(rejoined.frames).containsExactly("close ROOM_CLOSED");
+    }
+
     /** One question as the manual describes it. The answers are digits, and are ordered by reaction time. */
     static final class ExpectedQuestion {
         final int[] answers;
