@@ -12,8 +12,8 @@ import { createReview, listBannedIds, mayLackAnswers } from './reviews.js';
  */
 export async function selectQualifiers(host, roomId, question, count) {
   const outcome = await host.getOutcome(roomId, question);
-  const { voided, close_reason, judgements } = outcome;
-  if (voided || close_reason === 'time_limit' || mayLackAnswers(outcome)) return undefined;
+  const { voided, judgements } = outcome;
+  if (voided || mayLackAnswers(outcome)) return undefined;
   const omittedIds = new Set([...judgements.map(({ player_id }) => player_id), ...(await listBannedIds(host, roomId))]);
   const qualifierIds = [];
   // The accepted answers come first, by reaction time. Unlike a ranking, they include the successors past a cutoff.

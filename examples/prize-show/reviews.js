@@ -103,7 +103,8 @@ export function listEliminationConcerns(qualifier) {
  * @param {Outcome | ShowOutcome} outcome
  */
 export function mayLackAnswers({ close_reason, missing_count }) {
-  return close_reason === 'unconfirmed' || (close_reason === 'closed_by_host' && missing_count !== 0);
+  if (close_reason === 'unconfirmed' || close_reason === 'time_limit') return true;
+  return close_reason === 'closed_by_host' && missing_count !== 0;
 }
 
 /**

@@ -175,6 +175,7 @@ test('a late winner of a question without a winner is reviewed, and a rejection 
 for (const [changes, expectedConcerns] of /** @type {[object, string[]][]} */ ([
   [{ voided: true }, ['qualifier_voided:2']],
   [{ close_reason: 'unconfirmed' }, ['qualifier_incomplete:2']],
+  [{ close_reason: 'time_limit' }, ['qualifier_incomplete:2']],
   [{ close_reason: 'closed_by_host', missing_count: 1 }, ['qualifier_incomplete:2']],
   [{ close_reason: 'closed_by_host', missing_count: 0 }, []],
 ])) {
