@@ -34,6 +34,10 @@ In `decisions/`:
 - 2027-01-08 [The ruling wait after a large failure](decisions/large-failures.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-08 [One allowance and one budget for a lost player](decisions/reconnect-wait.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-10 [Making the rule for an eligible answer true](decisions/eligible-answers.md)
+- 2027-01-10 [Verdicts on the known bugs of the clients and pages](decisions/known-bug-verdicts-clients.md)
+- 2027-01-10 [Verdicts on the known bugs of overload](decisions/known-bug-verdicts-overload.md)
+- 2027-01-10 [Verdicts on the known bugs of waits and evidence](decisions/known-bug-verdicts-waiting.md)
+- 2027-01-10 [The order of work in an overload](decisions/order-of-work-in-an-overload.md)
 
 In `bugs/`:
 
@@ -71,6 +75,34 @@ In `bugs/`:
 - 2027-01-10 [Timeouts that trusted a link's best past](bugs/timeouts-from-a-links-best-past.md)
 - 2027-01-10 [The test of a primary without a quorum raced with a redirect](bugs/quorum-probe-races-redirect.md)
 - 2027-01-10 [A stall between two pings got an answer refused](bugs/stall-between-two-pings.md)
+- 2027-01-10 [A failover forgot a mass loss](bugs/failover-forgets-a-mass-loss.md)
+- 2027-01-10 [The host page could not reject a spelling of over 1,000 players](bugs/grading-exceeds-player-list.md)
+- 2027-01-10 [A network queue of over 1 s hedged most players](bugs/hedges-behind-a-long-queue.md)
+- 2027-01-10 [A node that dropped SYNs reported that it took joins](bugs/hidden-accept-backlog.md)
+- 2027-01-10 [Firefox counted a picture in a hidden tab as seen](bugs/hidden-picture-in-firefox.md)
+- 2027-01-10 [A reconnecting player held a question until its time limit](bugs/idle-loop-missed-its-heartbeats.md)
+- 2027-01-10 [Wrong join codes made a node refuse valid ones](bugs/join-code-refused-in-flood.md)
+- 2027-01-10 [A player who left beside a dead connection kept their seat](bugs/leave-beside-dead-connection.md)
+- 2027-01-10 [`fairbuzz load` could not inject faults into a cluster with a private authority](bugs/load-faults-with-private-authority.md)
+- 2027-01-10 [A mass loss missed some of its players](bugs/mass-loss-missed-its-players.md)
+- 2027-01-10 [`may_follow_reveal` was false after a failover, and missing from late answers](bugs/may-follow-reveal-false-or-missing.md)
+- 2027-01-10 [The balancer moved players while standbys were being replaced](bugs/moves-competed-with-standbys.md)
+- 2027-01-10 [A player lost their name when the room's link moved to another node](bugs/name-lost-at-another-node.md)
+- 2027-01-10 [nginx refused a large body with HTML](bugs/nginx-html-for-large-body.md)
+- 2027-01-10 [No alert fired for rulings without a winner](bugs/no-alert-without-a-winner.md)
+- 2027-01-10 [An old connection counted as a player's return](bugs/old-connections-counted-as-returns.md)
+- 2027-01-10 [A new primary ran out of heap](bugs/primary-kept-question-bodies.md)
+- 2027-01-10 [A page that was reloaded during a reconnect missed a question](bugs/reload-during-a-reconnect.md)
+- 2027-01-10 [A resumed node's dead connections were a mass loss](bugs/resumed-node-revives-vanished-players.md)
+- 2027-01-10 [One room's answers held another room's prompts](bugs/slow-commits-starve-prompts.md)
+- 2027-01-10 [Slow joins stopped every timeout, without a cap](bugs/slow-joins-stopped-every-timeout.md)
+- 2027-01-10 [A slightly slow node prevented the relief of a starved one](bugs/slow-node-quota-blocks-relief.md)
+- 2027-01-10 [Screens named a disqualified player as the quiz's winner](bugs/stale-final-standings.md)
+- 2027-01-10 [A stall that ended during the census lost its last connection](bugs/stall-that-ends-during-the-census.md)
+- 2027-01-10 [A standby's timeout counted the time before its probe](bugs/standby-timeout-counted-the-hedge.md)
+- 2027-01-10 [Players lacked a standby for rounds after the loss of a zone](bugs/standbys-missing-after-zone-loss.md)
+- 2027-01-10 [A stalled connection was never replaced while questions followed without a pause](bugs/surplus-connection-never-closed.md)
+- 2027-01-10 [A question that was voided while open told players their grade](bugs/void-tells-grade.md)
 
 ## Reaction times, flags and verification
 
@@ -122,6 +154,8 @@ In `bugs/`:
 - 2027-01-10 [A show's judgement succeeded after its key was refused](bugs/show-judgement-keys.md)
 - 2027-01-10 [One regrade of a show stopped every shard](bugs/show-regrade-stalls-shards.md)
 - 2027-01-10 [Five faults where a show's rooms or shards disagreed](bugs/show-rooms-disagree.md)
+- 2027-01-10 [A later show took a busy room from an earlier one](bugs/later-show-takes-busy-room.md)
+- 2027-01-10 [A node with an old cluster map withheld nothing](bugs/stale-map-shows-withheld-ruling.md)
 
 ## The core and the host API
 
@@ -132,6 +166,7 @@ In `decisions/`:
 - 2027-01-08 [Judgements and the events feed](decisions/judgements.md)
 - 2027-01-08 [Writes that outlive their client](decisions/stale-writes.md). *Partly superseded* by [repeated-writes](bugs/repeated-writes.md)
 - 2027-01-10 [Moderation cases that are limits, not bugs](decisions/indistinguishable-moderation.md)
+- 2027-01-10 [Verdicts on known bugs: one question in many rooms](decisions/known-bug-verdicts-bulk.md)
 
 In `bugs/`:
 
@@ -159,6 +194,7 @@ In `bugs/`:
 - 2027-01-10 [One late room delayed its shard, and unverified other shards](bugs/late-room-holds-bulk-opening.md)
 - 2027-01-10 [A player whose seat was released missed a ruling](bugs/released-seat-skips-ruling.md)
 - 2027-01-10 [A withheld ruling counted as no question](bugs/withheld-ruling-counts-as-no-question.md)
+- 2027-01-10 [A bulk opening missed an earlier prompt in two more ways](bugs/bulk-opening-unseen-by-other-requests.md)
 
 ## Deletion and erasure
 
@@ -288,6 +324,8 @@ In `bugs/`:
 - 2027-01-10 [Pages that imported the SDK failed during a rolling upgrade](bugs/sdk-import-during-upgrade.md)
 - 2027-01-10 [A standby delivered no judgement until the next ruling](bugs/standby-missed-judgements.md)
 - 2027-01-10 [A touch that stopped a scroll submitted a choice while frames were dropped](bugs/touch-during-dropped-frames.md)
+- 2027-01-10 [The host page counted a closed page as connected](bugs/closed-page-counted-as-connected.md)
+- 2027-01-10 [A slipped press was dropped in a picture question](bugs/slip-on-a-page-that-scrolls.md)
 
 ## Host clients, Java clients and the example
 
@@ -365,6 +403,7 @@ In `decisions/`:
 - 2027-01-08 [A replica that returns with an old or empty disk](decisions/replica-recovery.md). *Partly superseded* by [proving-a-disk-current](decisions/proving-a-disk-current.md)
 - 2027-01-10 [Two intact replicas should serve](decisions/proving-a-disk-current.md)
 - 2027-01-10 [`recover` must not guess](decisions/recover-without-guessing.md)
+- 2027-01-10 [Verdicts on the known bugs of recovery and operation](decisions/known-bug-verdicts-recovery.md)
 
 In `bugs/`:
 
@@ -392,6 +431,8 @@ In `bugs/`:
 - 2027-01-10 [A start or a stop could leave no proof of a disk](bugs/proofs-lost-in-a-start.md)
 - 2027-01-10 [`recover` discarded rulings that a survivor held](bugs/recover-discarded-surviving-rulings.md)
 - 2027-01-10 [One node was down, another restarted, and every shard stopped](bugs/restart-beside-a-failed-node.md)
+- 2027-01-10 [The release of one room verified a copied answer in another](bugs/early-release-verifies-revealed-answer.md)
+- 2027-01-10 [Four rare stops and delays around repairs and upgrades](bugs/recovery-leftovers.md)
 
 ## Backup and restore
 
@@ -419,6 +460,7 @@ In `bugs/`:
 - 2027-01-10 [A restored ruling could never be released](bugs/withheld-ruling-after-restore.md)
 - 2027-01-09 [A second restore of one file made consumers skip payouts](bugs/second-restore.md). *Superseded* by [random-history-ids](decisions/random-history-ids.md)
 - 2027-01-10 [A point of the archive had a show's ruling, but none of its answers](bugs/inconsistent-archive-point.md)
+- 2027-01-10 [The continuous backup lost its history, or its checks](bugs/archive-clock-and-checkpoints.md)
 
 ## Membership and deployment
 
@@ -435,6 +477,7 @@ In `decisions/`:
 - 2027-01-10 [Several shards on a large node](decisions/shards-for-each-node.md)
 - 2027-01-10 [The Helm chart](decisions/kubernetes.md)
 - 2027-01-10 [Handovers and open questions](decisions/handovers-and-open-questions.md)
+- 2027-01-10 [Two processes with one node ID and address are ordered by generations](decisions/process-generations.md)
 
 In `bugs/`:
 
@@ -453,6 +496,7 @@ In `bugs/`:
 - 2027-01-10 [Rebuilds stalled behind stopped shards and control leader changes](bugs/rebuild-stalls.md)
 - 2027-01-10 [Nodes that did not start, and false reports](bugs/starts-and-false-reports.md)
 - 2027-01-10 [A replaced node's first process still voted](bugs/two-processes-with-one-id.md)
+- 2027-01-10 [A replaced process voted under its successor's name, or kept a node from reaching the successor](bugs/replaced-process-with-the-same-name.md)
 
 ## Upgrades and stored formats
 
@@ -552,6 +596,7 @@ In `decisions/`:
 - 2027-01-09 [Running tests without their fixes](decisions/tests-without-their-fixes.md)
 - 2027-01-09 [Do the tests of recovery fail without their fixes?](decisions/recovery-test-mutations.md). *Partly superseded* by [recover-without-guessing](decisions/recover-without-guessing.md)
 - 2027-01-10 [Checking shows](decisions/checking-shows.md)
+- 2027-01-10 [Verdicts on the known bugs of 0.5.0: resources and tests](decisions/known-bug-verdicts-resources-and-tests.md)
 
 In `bugs/`:
 
@@ -578,6 +623,7 @@ In `decisions/`:
 - 2027-01-10 [Review of the quiz and production changes](decisions/review-of-the-quiz-and-production-changes.md)
 - 2027-01-10 [The independent check of release 0.5.0](decisions/release-check-0.5.0.md)
 - 2027-01-10 [Review of the tests that changed in 0.6.0](decisions/review-of-changed-tests-0.6.0.md)
+- 2027-01-10 [Review of changed tests and of the verdicts "impossible"](decisions/review-of-later-changed-tests-0.6.0.md)
 
 In `bugs/`:
 

@@ -14,7 +14,7 @@ at a reset, and no fault held both the old and the new connections of many playe
 | Who knows that a fault has hit many | The node, which counts its losses across shards | The shard, which may have one of those players |
 | Who knows that it has ended | Each primary, from the return of its own players | The node, which does not see them join elsewhere |
 | The smallest such fault | 8 players, and 2% of the node | The alarm's 2 players. Two people who leave a pub together would hold their room for 44 s, and unverify its winner |
-| When the last clients are lost | `unconfirmed` if they are [at most 7](../bugs/players-alone-leave-no-winner.md#the-last-clients-lost-together), and otherwise no winner | Always a ranking. A stall of all proxies for 70 s would then name a slower player in every room |
+| When the last clients are lost | `unconfirmed` if the awaited players were lost earlier, and otherwise no winner | Always a ranking. A stall of all proxies for 70 s would then name a slower player. So did [a ranking of small parties](../bugs/players-alone-leave-no-winner.md#the-last-clients-lost-together) |
 
 A node's clocks were not replaced. A node that only [delays joins](../bugs/slow-joins-stopped-every-timeout.md) is a presumed fault, with its cap. One that refuses them stops the timeouts until the question's limit.
 

@@ -25,7 +25,6 @@ In each, a second history gives the nodes the same observations, and needs the o
 | `confirm-disk` accepts an old copy, or `recover` a node that is only cut off | The copy is the current disk, and the missing node has failed just after it was taken; or that node is really lost. Every case with evidence [is refused](proving-a-disk-current.md) |
 | With one replica down, a shard stops after another's machine crashes, or after both others restart together | The restarted disk is an old copy, and the missing node alone holds a published ruling. Planned stops and process restarts [have proofs](proving-a-disk-current.md) |
 | Two recoveries from copies of one disk draw one epoch | Their inputs are equal, so only the probability can be chosen. It is 1 in 1,100,000, and [an overwrite needs 1 in 4 × 10^12](../bugs/last-recovery-issues.md#two-recoveries-with-one-epoch) |
-| Emptied founders that no member reaches form a second cluster | It is the first start, or a deliberate reset. [The wait is now up to a minute, and a later contact ends the false 404s](indistinguishable-origins.md). `ControlRecoveryTest.emptiedFounders*` is expected to fail |
 | Another cluster's file from before 0.4.0 passes, if it was exchanged before the upgrade | [The same bytes are the node's own](indistinguishable-origins.md). A later exchange is detected |
 | Players and flags that every replica dropped in an upgrade from 0.1.0 stay lost | The store never had them |
 | A replacement that met the first of two separately recovered survivors needs an empty disk again | The first is the history that the operator keeps. `ReplicaRecoveryTest.replacementThatMetTheFirstSurvivor*` is expected to fail |
@@ -35,6 +34,7 @@ In each, a second history gives the nodes the same observations, and needs the o
 | Bug | State | Test |
 |---|---|---|
 | A diverged store serves different old data until it is compared | [Up to 16 times faster](replica-digest.md#longer-ranges-for-large-stores), but still hours, and never on an idle shard. No cause is known. The flags of 0.1.0's refused answers can still differ between nodes | `StoreDigestTest` |
+| Emptied founders that no member reaches form a second cluster | [The wait is now up to a minute, and a later contact ends the false 404s](indistinguishable-origins.md). A format command would fix it, but adds a step to each installation | `ControlRecoveryTest.emptiedFounders*` is expected to fail |
 | A drain strands tokens that the host minted | No node learns their expiry. An option on the drain would be a new feature | `MapPlannerTest.drainKeepsOneEndpointOfAMintedToken`, expected to fail |
 | SOFAJRaft keeps a lock if `stepDown` throws | No trigger is known, and no fix was tried | `RaftLibraryTest`, expected to fail |
 | Peer certificates neither expire nor can be revoked | Replacing the authority revokes all. No fix was tried | `AuthorityRotationTest` |

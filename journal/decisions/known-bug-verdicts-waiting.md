@@ -13,7 +13,7 @@ These bugs were known in 0.5.0. "Impossible" means that another history gives th
 | An outage of over 40 s with a failover or a single client | **Open.** The winner is never verified: `KnownTimingIssuesTest.lostPlayerIsAwaitedDuringAnOutageOfFiftySecondsAfterTheLastDeparture`. Only a ruling without a winner would avoid it, and a player's departure must not cause that |
 | A node freezes while a stall holds a slow player's standby and new connections | **Fixed.** [Its cause](../bugs/lost-answers-in-rare-seeds.md) was a standby without a welcome: `WaitScenario.HELD_JOIN_BESIDE_A_STANDBY_WITHOUT_A_WELCOME`, `LongPingIntervalTest.clientOfAFrozenNodeIsAwaitedUntilItCanHaveNoticed` |
 | A node's uplink and a player's standby stall together | **Fixed:** `WaitScenario.LAST_CONNECTION_OF_A_STALLED_NODE` |
-| A proxy's close with 1000 unseats a client without `explicit_leave` | **Impossible** for one connection, whose leave is the same frame: `KnownTimingIssuesTest.normalCloseOfOneConnectionByAProxyKeepsTheSeat`. The bundled clients are not affected |
+| A proxy's close with 1000 unseats a client without `explicit_leave` | **Open**, by choice: that client's real leave is the same frame, and would then cost a wait and keep its seat. `KnownTimingIssuesTest.normalCloseOfOneConnectionByAProxyKeepsTheSeat`. The bundled clients are not affected |
 | Rare seeds of the simulation lose an answer | **Fixed** for [the traced seeds](../bugs/lost-answers-in-rare-seeds.md) and [a reload during a reconnect](../bugs/reload-during-a-reconnect.md). **Open** where a cap ends a long outage, with an `unconfirmed` ruling. `GameSimulationTest` now withholds rulings |
 
 ## Times and evidence
@@ -22,7 +22,7 @@ These bugs were known in 0.5.0. "Impossible" means that another history gives th
 |---|---|
 | Firefox with `resistFingerprinting` gets `exceeds_round_trip` | **Fixed** by a tolerance of 34 ms: `CoarseClockTest` |
 | A page that missed the prompt is timed from the opening after a crash or on another device | **Impossible** there: a page that displayed the prompt and then lost its network [leaves the same trace](../bugs/reload-after-missed-prompt.md), and a timer from 0 would give its player free time. **Open**, without a test, after a leave or more than eight reloads |
-| A hidden tab passes for a player who is loading another tab | **Impossible** [before the new page's script runs](indistinguishable-times.md), unless every hidden tab holds its room for the whole window. Fixed from then on: `prompt-checkpoint.test.js` |
+| A hidden tab passes for a player who is loading another tab | **Open**, by choice, [before the new page's script runs](indistinguishable-times.md): otherwise every hidden tab holds its room for the whole window. Fixed from then on: `prompt-checkpoint.test.js` |
 | A clock step between two pages changes the time | **Impossible** within the server's bounds, [without synchronized clocks](../bugs/backward-clock-step.md). **Open** if a node's failure loses the lower bound: the `todo` tests of `reloads.test.js` |
 | An impossible time is accepted once every replica has lost the question's age | **Impossible.** No surviving clock has seen the opening, so an honest time and a false one look the same. The answer is flagged |
 | `failover` is true on a healthy cluster, and a player's own outage is `pause_ms` | **Fixed** by [logged causes](prompt-delays-and-disturbances.md), and `PresumedFaultTest.ownOutageOfANodesOnlyPlayerIsNoPauseOfTheService` |
@@ -44,6 +44,6 @@ These bugs were known in 0.5.0. "Impossible" means that another history gives th
 | Bug | Verdict |
 |---|---|
 | Two clients feign an alarm | **Fixed** for clients that never answer a ping: `PresumedFaultTest.clientsThatNeverAnswerAPingHoldNoRoom`. **Open** for ones that answer once, on the primary's node: `KnownTimingIssuesTest.clientsThatKeepFallingSilentDoNotLengthenTheWaitForAnotherPlayer` |
-| `real_departures_62k` has a p99 of 10.8 s | **Fixed** to 6.6 to 6.8 s by the census, in three runs before the standby's timeout grew by 0.3 s. The aim of 3 s is missed, because a closed page may be [a reload on a slow link](eligible-answers.md) |
+| `real_departures_62k` has a p99 of 10.8 s | **Improved** to 6.6 to 6.8 s by the census, in three runs before the standby's timeout grew by 0.3 s. The aim of 3 s is missed, because a closed page may be [a reload on a slow link](eligible-answers.md) |
 | `node_loss_30k` has a p99 of 10.9 s after the kill | **Open**, and [impossible with today's pings](eligible-answers.md#the-round-of-a-nodes-loss). `ReconnectBudgetTest` has the power loss as an expected failure |
 | Small games wait 18 to 45 s | **Open.** Two who vanish together cost up to 16.3 s: `SmallGameSweepTest`. The waits of 44 s remain: `WaitScenario.LAST_CLIENT`, and `KnownTimingIssuesTest.pagesThatClosedAtOnceBeforeAFailoverAreAwaitedForAtMostTwoAllowances` |
