@@ -34,10 +34,7 @@ In `decisions/`:
 - 2027-01-08 [The ruling wait after a large failure](decisions/large-failures.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-08 [One allowance and one budget for a lost player](decisions/reconnect-wait.md). *Superseded* by [waiting-policy](decisions/waiting-policy.md)
 - 2027-01-10 [Making the rule for an eligible answer true](decisions/eligible-answers.md)
-- 2027-01-10 [Verdicts on the known bugs of the clients and pages](decisions/known-bug-verdicts-clients.md)
-- 2027-01-10 [Verdicts on the known bugs of overload](decisions/known-bug-verdicts-overload.md)
 - 2027-01-10 [Verdicts on the known bugs of waits and evidence](decisions/known-bug-verdicts-waiting.md)
-- 2027-01-10 [The order of work in an overload](decisions/order-of-work-in-an-overload.md)
 
 In `bugs/`:
 
@@ -76,33 +73,14 @@ In `bugs/`:
 - 2027-01-10 [The test of a primary without a quorum raced with a redirect](bugs/quorum-probe-races-redirect.md)
 - 2027-01-10 [A stall between two pings got an answer refused](bugs/stall-between-two-pings.md)
 - 2027-01-10 [A failover forgot a mass loss](bugs/failover-forgets-a-mass-loss.md)
-- 2027-01-10 [The host page could not reject a spelling of over 1,000 players](bugs/grading-exceeds-player-list.md)
-- 2027-01-10 [A network queue of over 1 s hedged most players](bugs/hedges-behind-a-long-queue.md)
-- 2027-01-10 [A node that dropped SYNs reported that it took joins](bugs/hidden-accept-backlog.md)
-- 2027-01-10 [Firefox counted a picture in a hidden tab as seen](bugs/hidden-picture-in-firefox.md)
 - 2027-01-10 [A reconnecting player held a question until its time limit](bugs/idle-loop-missed-its-heartbeats.md)
-- 2027-01-10 [Wrong join codes made a node refuse valid ones](bugs/join-code-refused-in-flood.md)
-- 2027-01-10 [A player who left beside a dead connection kept their seat](bugs/leave-beside-dead-connection.md)
-- 2027-01-10 [`fairbuzz load` could not inject faults into a cluster with a private authority](bugs/load-faults-with-private-authority.md)
 - 2027-01-10 [A mass loss missed some of its players](bugs/mass-loss-missed-its-players.md)
-- 2027-01-10 [`may_follow_reveal` was false after a failover, and missing from late answers](bugs/may-follow-reveal-false-or-missing.md)
-- 2027-01-10 [The balancer moved players while standbys were being replaced](bugs/moves-competed-with-standbys.md)
-- 2027-01-10 [A player lost their name when the room's link moved to another node](bugs/name-lost-at-another-node.md)
-- 2027-01-10 [nginx refused a large body with HTML](bugs/nginx-html-for-large-body.md)
-- 2027-01-10 [No alert fired for rulings without a winner](bugs/no-alert-without-a-winner.md)
 - 2027-01-10 [An old connection counted as a player's return](bugs/old-connections-counted-as-returns.md)
-- 2027-01-10 [A new primary ran out of heap](bugs/primary-kept-question-bodies.md)
 - 2027-01-10 [A page that was reloaded during a reconnect missed a question](bugs/reload-during-a-reconnect.md)
 - 2027-01-10 [A resumed node's dead connections were a mass loss](bugs/resumed-node-revives-vanished-players.md)
-- 2027-01-10 [One room's answers held another room's prompts](bugs/slow-commits-starve-prompts.md)
 - 2027-01-10 [Slow joins stopped every timeout, without a cap](bugs/slow-joins-stopped-every-timeout.md)
-- 2027-01-10 [A slightly slow node prevented the relief of a starved one](bugs/slow-node-quota-blocks-relief.md)
-- 2027-01-10 [Screens named a disqualified player as the quiz's winner](bugs/stale-final-standings.md)
 - 2027-01-10 [A stall that ended during the census lost its last connection](bugs/stall-that-ends-during-the-census.md)
 - 2027-01-10 [A standby's timeout counted the time before its probe](bugs/standby-timeout-counted-the-hedge.md)
-- 2027-01-10 [Players lacked a standby for rounds after the loss of a zone](bugs/standbys-missing-after-zone-loss.md)
-- 2027-01-10 [A stalled connection was never replaced while questions followed without a pause](bugs/surplus-connection-never-closed.md)
-- 2027-01-10 [A question that was voided while open told players their grade](bugs/void-tells-grade.md)
 
 ## Reaction times, flags and verification
 
@@ -155,7 +133,8 @@ In `bugs/`:
 - 2027-01-10 [One regrade of a show stopped every shard](bugs/show-regrade-stalls-shards.md)
 - 2027-01-10 [Five faults where a show's rooms or shards disagreed](bugs/show-rooms-disagree.md)
 - 2027-01-10 [A later show took a busy room from an earlier one](bugs/later-show-takes-busy-room.md)
-- 2027-01-10 [A node with an old cluster map withheld nothing](bugs/stale-map-shows-withheld-ruling.md)
+- 2027-01-10 [The host page could not reject a spelling of over 1,000 players](bugs/grading-exceeds-player-list.md)
+- 2027-01-10 [Screens named a disqualified player as the quiz's winner](bugs/stale-final-standings.md)
 
 ## The core and the host API
 
@@ -195,6 +174,12 @@ In `bugs/`:
 - 2027-01-10 [A player whose seat was released missed a ruling](bugs/released-seat-skips-ruling.md)
 - 2027-01-10 [A withheld ruling counted as no question](bugs/withheld-ruling-counts-as-no-question.md)
 - 2027-01-10 [A bulk opening missed an earlier prompt in two more ways](bugs/bulk-opening-unseen-by-other-requests.md)
+- 2027-01-10 [The release of one room verified a copied answer in another](bugs/early-release-verifies-revealed-answer.md)
+- 2027-01-10 [`may_follow_reveal` was false after a failover, and missing from late answers](bugs/may-follow-reveal-false-or-missing.md)
+- 2027-01-10 [A node with an old cluster map withheld nothing](bugs/stale-map-shows-withheld-ruling.md)
+- 2027-01-10 [A question that was voided while open told players their grade](bugs/void-tells-grade.md)
+- 2027-01-10 [Wrong join codes made a node refuse valid ones](bugs/join-code-refused-in-flood.md)
+- 2027-01-10 [A player who left beside a dead connection kept their seat](bugs/leave-beside-dead-connection.md)
 
 ## Deletion and erasure
 
@@ -280,6 +265,7 @@ In `bugs/`:
 - 2027-01-09 [A proxy kept routing to a node that was cut off](bugs/isolated-node-stays-ready.md)
 - 2027-01-09 [The sample proxy cost a round trip that no wait covers](bugs/proxy-without-tls-13.md)
 - 2027-01-10 [The shipped proxy configurations failed hosts and cut players](bugs/proxies-in-overload-and-faults.md)
+- 2027-01-10 [nginx refused a large body with HTML](bugs/nginx-html-for-large-body.md)
 
 ## The browser SDK and the pages
 
@@ -290,6 +276,7 @@ In `decisions/`:
 - 2027-01-08 [Loading a page in one request](decisions/page-loading.md)
 - 2027-01-08 [Which presses count](decisions/presses.md)
 - 2027-01-10 [A whole quiz on the pages](decisions/quiz-pages.md)
+- 2027-01-10 [Verdicts on the known bugs of the clients and pages](decisions/known-bug-verdicts-clients.md)
 
 In `bugs/`:
 
@@ -326,6 +313,9 @@ In `bugs/`:
 - 2027-01-10 [A touch that stopped a scroll submitted a choice while frames were dropped](bugs/touch-during-dropped-frames.md)
 - 2027-01-10 [The host page counted a closed page as connected](bugs/closed-page-counted-as-connected.md)
 - 2027-01-10 [A slipped press was dropped in a picture question](bugs/slip-on-a-page-that-scrolls.md)
+- 2027-01-10 [Firefox counted a picture in a hidden tab as seen](bugs/hidden-picture-in-firefox.md)
+- 2027-01-10 [A player lost their name when the room's link moved to another node](bugs/name-lost-at-another-node.md)
+- 2027-01-10 [A stalled connection was never replaced while questions followed without a pause](bugs/surplus-connection-never-closed.md)
 
 ## Host clients, Java clients and the example
 
@@ -431,7 +421,6 @@ In `bugs/`:
 - 2027-01-10 [A start or a stop could leave no proof of a disk](bugs/proofs-lost-in-a-start.md)
 - 2027-01-10 [`recover` discarded rulings that a survivor held](bugs/recover-discarded-surviving-rulings.md)
 - 2027-01-10 [One node was down, another restarted, and every shard stopped](bugs/restart-beside-a-failed-node.md)
-- 2027-01-10 [The release of one room verified a copied answer in another](bugs/early-release-verifies-revealed-answer.md)
 - 2027-01-10 [Four rare stops and delays around repairs and upgrades](bugs/recovery-leftovers.md)
 
 ## Backup and restore
@@ -534,6 +523,8 @@ In `decisions/`:
 - 2027-01-09 [A copy of each prompt on each event loop](decisions/prompt-copies.md)
 - 2027-01-09 [One ruling wakes 19,000 long polls](decisions/pages-in-progress.md)
 - 2027-01-10 [Pacing prompts before a backlog exists](decisions/prompt-pacing.md)
+- 2027-01-10 [Verdicts on the known bugs of overload](decisions/known-bug-verdicts-overload.md)
+- 2027-01-10 [The order of work in an overload](decisions/order-of-work-in-an-overload.md)
 
 In `bugs/`:
 
@@ -545,6 +536,14 @@ In `bugs/`:
 - 2027-01-09 [Reruns of the unexplained overload and restart failures](bugs/overload-reruns.md)
 - 2027-01-10 [With a low open-file limit, joins halted all nodes](bugs/descriptors-for-replicas.md)
 - 2027-01-10 [A full port evicted the slowest link's handshake](bugs/full-port-evicts-slow-rejoin.md)
+- 2027-01-10 [A network queue of over 1 s hedged most players](bugs/hedges-behind-a-long-queue.md)
+- 2027-01-10 [A node that dropped SYNs reported that it took joins](bugs/hidden-accept-backlog.md)
+- 2027-01-10 [The balancer moved players while standbys were being replaced](bugs/moves-competed-with-standbys.md)
+- 2027-01-10 [No alert fired for rulings without a winner](bugs/no-alert-without-a-winner.md)
+- 2027-01-10 [A new primary ran out of heap](bugs/primary-kept-question-bodies.md)
+- 2027-01-10 [One room's answers held another room's prompts](bugs/slow-commits-starve-prompts.md)
+- 2027-01-10 [A slightly slow node prevented the relief of a starved one](bugs/slow-node-quota-blocks-relief.md)
+- 2027-01-10 [Players lacked a standby for rounds after the loss of a zone](bugs/standbys-missing-after-zone-loss.md)
 
 ## Speed and scale
 
@@ -584,6 +583,7 @@ In `decisions/`:
 In `bugs/`:
 
 - 2027-01-09 [Wrong winners after a restart: the generator held the dials](bugs/dial-backlog.md)
+- 2027-01-10 [`fairbuzz load` could not inject faults into a cluster with a private authority](bugs/load-faults-with-private-authority.md)
 
 ## Tests
 
