@@ -30,3 +30,4 @@ A wrong winner is worse than none, and the host can close the question, so the f
 
 **Still open.** The last clients who are lost together get no winner; `KnownTimingIssuesTest` has three such cases. The first row's rule can also name a slower, unverified winner after a stall of everybody,
 if the awaited player was lost a second earlier: 3 of those 2,500 seeds.
+It no longer applies if a node has reported a mass loss since then, as in seed 9704103: `OutageAfterALossTest`. Those 2,500 seeds were not run again.

@@ -101,10 +101,11 @@ public final class WaitPolicy {
         return wait.running && (monitor.massLoss.isMissing(wait) || monitor.isLostToAlarm(wait));
     }
 
-    /** Returns whether an outage began too late to explain the player's loss, so that they may have gone. */
+    /** Returns whether an outage began too late to explain the player's loss, and is no mass loss, so that they may have gone. */
     public boolean mayHaveDeparted(PlayerWait<?> wait) {
         return wait.cause != Cause.NODE_FAULT
                 && monitor.lastOutageAt > wait.lostAt
+                && !monitor.massLoss.wasReportedSince(wait.lostAt)
                 && monitor.clock.getElapsedMicros(wait.lostAt, monitor.lastOutageAt)
                         > ShardMonitor.SEPARATE_LOSS_MICROS;
     }
