@@ -22,7 +22,7 @@ A stall of every proxy sends the same bytes, so one of the two cases must get th
 |---|---|
 | Never rank | Five people in a pub get no winner, despite their receipts |
 | Always rank at the time limit | An outage of a whole cluster would name thousands of doubtful winners |
-| Rank if at most 7 players were cut off, and no node saw a mass loss | Built, and withdrawn: [the patch](../../experiments/last-clients/rank-a-party.patch) |
+| Rank if at most 7 players were cut off, and no node saw a mass loss | Built, and withdrawn: `experiments/last-clients/rank-a-party.patch` |
 
 The third option gave such a party an `unconfirmed`, unverified winner. But if every proxy stalled the only 2 to 7 clients for over a minute, it named a slower player where there had been no winner:
 12 rulings in 2,500 seeds with only stalls, partitions and resets. It passed only after a regression case was left out and the simulation's checker was widened.
